@@ -24,7 +24,7 @@ _OPTIONS: list[tuple[str, str, Any, str | None, str]] = [
     ("--ssh", "ssh", str, "COMMAND", "How to reach the other machines.  [default: ssh]"),
     ("--remote-python", "remote_python", str, "PATH", "Their Python.  [default: this one's path]"),
     ("--data", "data", shell.PATH, "DIR", "Other hosts' stores and logs.  [default: in --out]"),
-    ("--wait", "wait_s", float, "SECONDS", "How long to wait for a missing host.  [default: 60]"),
+    ("--wait", "wait_s", float, "SECONDS", "How long to wait for a host or plant.  [default: 60]"),
 ]
 _OF_A_RUN = {"--spread"}
 
@@ -54,9 +54,14 @@ def _with_options(command: Command, without: set[str]) -> Command:
     return command
 
 
-def parse(values: dict[str, Any]) -> Hosts | None:
+def parse(values: dict[str, Any], may_wait: bool = False) -> Hosts | None:
+    """A command that ``may_wait`` on one machine takes ``--wait`` without ``--hosts``."""
     given = {name: value for name, value in values.items() if value is not None}
     if "names" not in given:
+        if may_wait and "wait_s" in given:
+            from gridsieve.engine.cluster.hosts import check_wait
+
+            check_wait(given.pop("wait_s"))
         if given:
             flag = next(flag for flag, name, *_ in _OPTIONS if name in given)
             raise InputError(f"{flag} needs --hosts")

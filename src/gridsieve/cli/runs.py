@@ -129,7 +129,7 @@ def run(
     if disk_budget is not None:
         overrides["disk_budget_gb"] = disk_budget
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
-    machines = hosts.parse(host_options)
+    machines = hosts.parse(host_options, may_wait=True)
     fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
     page = (
         _serve(out, engine, watch_port) if watch and not (machines and machines.is_guest) else None
@@ -148,6 +148,7 @@ def run(
                 engine=engine,
                 slowdown=slowdown,
                 hosts=machines,
+                wait_s=host_options["wait_s"],
                 workers=workers,
                 progress=bar,
                 source=source,

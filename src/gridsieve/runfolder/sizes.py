@@ -24,6 +24,11 @@ def peak_bytes(scenario: Scenario, controllers: int, rounds: int) -> int:
     return int(min(each_round * rounds * controllers / fleet, budget_bytes(scenario, controllers)))
 
 
+def peak_of_logs(size: int) -> int:
+    """What ``peak_bytes`` allows for logs of this size."""
+    return size * _PEAK_BYTES // LOG_BYTES
+
+
 def _round_bytes(scenario: Scenario, island: Island) -> int:
     size = island.size * _PEAK_BYTES + 2 * len(island.plain_buses) + 2 * len(island.equipped_buses)
     size += len(island.buses) * _DYNAMICS_BYTES * island.dynamics

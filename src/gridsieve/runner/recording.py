@@ -5,7 +5,6 @@ Only that engine is imported, and only once the input has passed.
 
 from __future__ import annotations
 
-import math
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from importlib.util import find_spec
 from pathlib import Path
@@ -27,6 +26,7 @@ if TYPE_CHECKING:
     from gridsieve.engine.progress import Progress
 
 ENGINES = ("live", "virtual")
+_MOST_SLOWDOWN = 1e6
 
 
 def record(
@@ -36,6 +36,7 @@ def record(
     engine: str = "live",
     slowdown: float | None = None,
     hosts: Hosts | None = None,
+    wait_s: float | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
     source: str | None = None,
@@ -54,10 +55,13 @@ def record(
     """
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
-    if engine == "virtual" and (slowdown is not None or hosts is not None):
-        raise InputError("--slowdown and --hosts are for live runs: a virtual one has no clock")
-    if slowdown is not None and not 0 < slowdown < math.inf:
-        raise InputError(f"--slowdown must be a positive number, not {slowdown}")
+    if engine == "virtual" and (slowdown, hosts, wait_s) != (None, None, None):
+        raise InputError(
+            "--wait, --slowdown and --hosts are for live runs: a virtual one has no clock"
+        )
+    if slowdown is not None and not 1 / _MOST_SLOWDOWN <= slowdown <= _MOST_SLOWDOWN:
+        span = f"{1 / _MOST_SLOWDOWN:g} to {_MOST_SLOWDOWN:g}"
+        raise InputError(f"--slowdown must be a number from {span}, not {slowdown}")
     verdicts = verdicts or Verdicts(workers)
     if engine == "virtual" and (verdicts.fail_fast or verdicts.islands is not None):
         raise InputError(
@@ -78,7 +82,14 @@ def record(
         elif hosts is None:
             from gridsieve.engine.live import launcher
 
-            launcher.run(scenario, out, slowdown=slowdown, progress=progress, verdicts=verdicts)
+            launcher.run(
+                scenario,
+                out,
+                slowdown=slowdown,
+                wait_s=wait_s,
+                progress=progress,
+                verdicts=verdicts,
+            )
         else:
             from gridsieve.engine.cluster import commands
 

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 
 LINGER_S = 2.0  # for the other hosts, once the user has asked to stop
 _LOOK_S = 0.005
+_SUSPENDED_S = 1.0  # between two looks
 
 
 class Interrupts:
@@ -46,9 +47,15 @@ class Interrupts:
         finally:
             self._raising = False
 
-    def until(self, condition: Callable[[], object], wait_s: float) -> bool:
-        """Whether the condition came true in time. Ctrl-C is raised as KeyboardInterrupt."""
-        deadline = time.monotonic() + wait_s
+    def until(
+        self, condition: Callable[[], object], wait_s: float, progress: Callable[[], object] = int
+    ) -> bool:
+        """Whether the condition came true before ``progress`` had stayed the same for so long.
+
+        Time for which this process was suspended does not count.
+        Ctrl-C is raised as KeyboardInterrupt.
+        """
+        reached, waited_s, now = progress(), 0.0, time.monotonic()
         while True:
             if self.interrupted:
                 raise KeyboardInterrupt
@@ -56,7 +63,10 @@ class Interrupts:
                 return True
             for check in self.checks:
                 check()
-            if time.monotonic() > deadline:
+            looked, now = now, time.monotonic()
+            before, reached = reached, progress()
+            waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
+            if waited_s > wait_s:
                 return False
             time.sleep(_LOOK_S)
 

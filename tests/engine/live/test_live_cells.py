@@ -1,6 +1,8 @@
 """Each cell keeps its own time. Here one host's stands still while its plant process is stopped."""
 
+import shutil
 import signal
+import time
 from collections import defaultdict
 
 import pytest
@@ -163,3 +165,34 @@ def test_it_goes_on_without_a_frozen_host_which_dates_no_verdict_before_its_lie(
     assert min(row["round"] for row in first.rows("verdicts", verdict="hijacked")) >= APART
     (restart,) = first.faults("restart", node="isle-0/1")
     assert restart["until"] < back and first.rounds_of("isle-0/2") >= set(range(back))
+
+
+def test_host_0_on_an_empty_disk_runs_its_rounds_though_the_others_have_ended(part, write):
+    write(scenario(3 * APART, islands=2))
+    first, second = (part(index, 2) for index in range(2))
+    logs = Logs(first)
+    wait_for(lambda: logs[0])
+    first.others()[0].suspend()
+    wait_for(lambda: logs.has_ended(1))
+    time.sleep(0.5)  # so that its backup knows how far behind it is
+    first.kill()
+    shutil.rmtree(first.out)
+    first = part(0, 2)
+    first.ends(0)
+    second.ends(0)
+    assert 3 * APART - 1 in first.rounds_of("isle-0/0")
+
+
+def test_a_host_that_rejoins_after_its_last_round_passes_a_stop_on(part, write, held):
+    write(scenario(APART, islands=2))
+    first, second = part(0, 2), part(1, 2, env=held)
+    logs = Logs(first)
+    wait_for(lambda: logs.has_ended(0))
+    first.kill()
+    first = part(0, 2)
+    first.says("held back by host 1")
+    operator.stop(first.out)
+    second.signal_all(signal.SIGCONT)
+    for command in first, second:
+        command.ends(0)
+    assert first.manifest["island_rounds"]["isle-1"] < APART

@@ -1,6 +1,10 @@
 """A live run is judged as it goes on, and its verdict comes before its tables."""
 
 import json
+import os
+import subprocess
+import sys
+from functools import partial
 
 import pytest
 from live_rigs import ENDLESS, hijack, scenario, wait_for
@@ -15,10 +19,15 @@ pytestmark = pytest.mark.serial
 
 
 @pytest.fixture
-def equal_share(tmp_path, monkeypatch):
-    """The judge keeps its priority, so that a busy machine slows it no more than the rounds."""
-    (tmp_path / "sitecustomize.py").write_text("import os\nos.nice = int\n")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+def on_a_busy_core():
+    """Puts a process on a core that two other programs want all of."""
+    pin = partial(os.sched_setaffinity, 0, {min(os.sched_getaffinity(0))})
+    command = [sys.executable, "-c", "while True: pass"]
+    loops = [subprocess.Popen(command, preexec_fn=pin) for _ in range(2)]
+    yield pin
+    for loop in loops:
+        loop.kill()
+        loop.wait()
 
 
 def assert_judged_as_it_ran(run):
@@ -26,9 +35,13 @@ def assert_judged_as_it_ran(run):
     assert run.summary == json.loads(as_json(judge.judge(run.out)))
 
 
-def test_fail_fast_ends_a_run_at_the_first_broken_promise(start, write, equal_share):
+def test_fail_fast_ends_a_run_at_the_first_broken_promise(start, write, on_a_busy_core):
     write(scenario(ENDLESS, hijack(20, "isle-0/0")).replace("round_ms = 20", "round_ms = 5"))
-    run = start("out", "--policy", "average", "--fail-fast")
+    run = start("out", "--policy", "average", "--fail-fast", preexec_fn=on_a_busy_core)
+    run.says("started")
+    (process,) = filter(is_judge, run.family())
+    nices = {os.getpriority(os.PRIO_PROCESS, thread.id) for thread in process.threads()}
+    assert nices == {os.nice(0)}
     run.ends(1)
     assert run.text.index("is broken at isle-0") < run.text.index("finishing the folder")
     assert run.summary["rounds_run"] < ENDLESS
@@ -47,7 +60,7 @@ def test_a_run_outlasts_its_judge(start, write, fate):
     assert_judged_as_it_ran(run)
 
 
-def test_host_0_is_told_what_breaks_on_another_host(part, write, equal_share):
+def test_host_0_is_told_what_breaks_on_another_host(part, write):
     weak = '[[island]]\nname = "weak"\ncontrollers = 4\ndegree = [3, 3]\npolicy = "average"\n'
     write(scenario(ENDLESS, hijack(20, "weak/0")).replace("round_ms = 20", "round_ms = 5") + weak)
     first, second = part(0, 2, "--fail-fast"), part(1, 2)

@@ -1,17 +1,22 @@
 """Limits of the shell's that are too low are named before anything starts."""
 
 import os
+import pickle
 import resource
 from functools import partial
 from types import SimpleNamespace
 
 import psutil
 import pytest
-from live_rigs import scenario
+from live_rigs import NAMES, scenario
 
+from gridsieve import scenario as scenarios
 from gridsieve.cli.shell import diagnose
 from gridsieve.engine.live import limits
+from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
+from gridsieve.records import log
+from gridsieve.runfolder import sizes
 
 
 @pytest.mark.parametrize("engine", ["live", "virtual"])
@@ -48,3 +53,30 @@ def test_a_users_other_threads_count_toward_the_limit_on_processes(monkeypatch, 
 def test_a_thread_that_cannot_start_names_both_limits():
     words, status = diagnose(RuntimeError("can't start new thread"))
     assert (status, "ulimit -u" in words, "Traceback" in words) == (3, True, False)
+
+
+def test_the_processes_that_stand_ready_for_restarts_are_counted(monkeypatch, tmp_path):
+    crash = {"at": 40, "until": 80, "do": "crash", "island": "isle-0", "count": 3}
+    monkeypatch.setattr(limits.cgroups, "room", lambda *_: 28)
+    Part(scenarios.loads(scenario(100)), tmp_path).check_limits(None)
+    with pytest.raises(InputError, match="needs 34 processes"):
+        Part(scenarios.loads(scenario(100, crash)), tmp_path).check_limits(None)
+
+
+@pytest.mark.parametrize("head", ["", "open_ended = true\n"])
+def test_a_host_that_rejoins_needs_room_for_the_logs_that_it_lacks(monkeypatch, tmp_path, head):
+    model = scenarios.loads(head + scenario(100_000, islands=2))
+    part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
+    monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: SimpleNamespace(free=2 << 20))
+    with pytest.raises(InputError, match="2,048 KiB is free"):
+        part.check_limits(rejoining_at=99_000)
+    (kept := tmp_path / "log").write_bytes(bytes(8 * 99_000 * sizes.LOG_BYTES))
+    monkeypatch.setattr(log, "files", lambda _: [kept])
+    part.check_limits(rejoining_at=99_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst is an event of its own")
+def test_what_a_controller_is_given_does_not_grow_with_the_number_of_bursts():
+    cut = {"at": 300, "do": "cut", "nodes": ["isle-0/0"], "period": 100}
+    short, long = (len(pickle.dumps(scenarios.loads(scenario(n, cut)))) for n in (1000, 100_000))
+    assert long < 2 * short

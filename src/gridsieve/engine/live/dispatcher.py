@@ -117,6 +117,11 @@ class Dispatcher:
         with self.changing():
             self._running, self._incarnation = running, running.group.clock.first
 
+    def sit_out(self) -> None:
+        """This host has come back after its last round. Other cells may still take orders."""
+        with self.changing():
+            self._incarnation = self._rounds
+
     def detach(self) -> None:
         """The log gets the events that came too late for the workers, too."""
         with self.changed:
@@ -185,7 +190,8 @@ class Dispatcher:
         """Returns the first round that this host's cell will not run."""
         with self.changing(own=True) as book:
             timetable = self._time()
-            book.add_stop(Stop(timetable.ahead(timetable.due()), end, failure, failed_round))
+            due = min(timetable.due(), self._rounds)
+            book.add_stop(Stop(timetable.ahead(due), end, failure, failed_round))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)
 

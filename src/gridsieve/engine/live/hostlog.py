@@ -4,6 +4,7 @@ A thread appends and syncs them. Until then they are served from memory, so a sl
 holds up neither the backup nor anybody who follows the run.
 """
 
+import errno
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable
@@ -222,7 +223,9 @@ class HostLog:
                         self._index.locate(entry)
                         del self._unsynced[entry.head.key]
                     self.changed.notify_all()
-        except OSError as error:
+        except Exception as error:  # whatever it is, nobody may go on waiting for a sync
             with self.changed:
-                self.error = error
+                self.error = (
+                    error if isinstance(error, OSError) else OSError(errno.EIO, repr(error))
+                )
                 self.changed.notify_all()

@@ -1,7 +1,7 @@
 """The process that judges a host's islands while they run, and the launcher's handle on it.
 
-It reads the log from the disk, so it holds up nothing. While rounds run, a thread of it works at
-a low priority. No thread can get its priority back, so another does the rest.
+It reads the log from the disk, so it holds up nothing. While rounds run, a thread of it gives way
+to them. No thread can get its priority back, so another does the rest.
 """
 
 import gc
@@ -31,7 +31,6 @@ from gridsieve.system.children import Child, ending, portable
 
 PROCESS_NAME = "gridsieve-judge"
 _STOPPED = "judging as the run goes on has stopped, so the verdict will take longer: {}"
-_NICENESS = 10  # a tenth of a core, beside a program that wants all of it
 _LEAST_PATIENCE_S = 1.0
 _LOADED_ON_FIRST_USE = "numpy.ma", "pyarrow.compute"  # a short run's verdict would wait for them
 
@@ -167,9 +166,11 @@ def _follow(follower: Follower, host: int, pipe: Connection, asked: Event) -> No
 
 
 def _give_way(strict: bool) -> None:
-    """Strict time leaves this thread only idle cores. Time that waits loses no round by it."""
+    """Strict time leaves this thread only idle cores.
+
+    Time that waits loses no round by it, so there it keeps its share beside other programs.
+    """
     with suppress(OSError):
-        os.nice(_NICENESS)
         os.sched_setscheduler(0, os.SCHED_IDLE if strict else os.SCHED_BATCH, os.sched_param(0))
 
 

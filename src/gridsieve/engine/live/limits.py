@@ -18,8 +18,11 @@ SPARE_DESCRIPTORS = 64
 _GLANCE_S = 0.1
 
 
-def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
-    """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough."""
+def check(workers: int, descriptors: int, folder: Path, disk_bytes: int, spares: int = 0) -> None:
+    """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough.
+
+    ``spares`` are the processes that may stand ready for a restart, beside those they replace.
+    """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
     largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
     if largest != resource.RLIM_INFINITY and largest < 4 * workers * RING_BYTES:
@@ -27,7 +30,7 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None
             "a live run passes its records through a very large sparse file in memory, and files "
             f"are limited to {_size(largest)}. Give `ulimit -f unlimited`, or use --engine virtual"
         )
-    threads = 2 * workers + 16
+    threads = 2 * (workers + spares) + 16
     if os.geteuid() != 0:
         _raise_limit(
             resource.RLIMIT_NPROC, threads + _threads_elsewhere(), "processes and threads", "-u"
@@ -102,4 +105,6 @@ def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
 
 
 def _size(count: float) -> str:
+    if count < 10 << 20:
+        return f"{count / (1 << 10):,.0f} KiB"
     return f"{count / (1 << 30):,.1f} GiB" if count >= 1 << 30 else f"{count / (1 << 20):.0f} MiB"

@@ -20,8 +20,10 @@ from gridsieve.engine.live.past import Past
 from gridsieve.engine.live.peers import Joined, Peers
 from gridsieve.engine.live.processes.status import (
     CALM_COST,
+    DONE,
     FORKED,
     MEAN_COST,
+    STAGE,
     WARM,
 )
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
@@ -76,6 +78,8 @@ class Startup:
         if terms is not None:
             self._dispatcher.timetable = Timetable(part, part.period(), joined.epoch)
             if (past := self._catch_up()) is None:
+                self._dispatcher.sit_out()
+                self._serve_operator(exits)
                 return None
             self._interrupts.until(self._dispatcher.is_saved, part.wait_s)
         part.check_limits(rejoining_at=past.reached(self._due()) if past else None)
@@ -124,14 +128,18 @@ class Startup:
         recorder.cut(min(first, group.clock.end))
         exits.callback(self._peers.close)  # before the group, whose pages it reads
         self._peers.begin(terms, group)
-        server = OperatorServer(self._inject, self._stop, held, part.host, self._peers.lookout)
-        exits.enter_context(server.open(part.folder, part.out))
+        self._serve_operator(exits)
         if opening:
             announcing = Thread(target=self._announce, args=(start,))
             announcing.start()
             exits.callback(announcing.join)
         self._progress.started(sum(map(len, part.nodes)), slowdown)
         return running
+
+    def _serve_operator(self, exits: ExitStack) -> None:
+        part, lookout = self._part, self._peers.lookout
+        server = OperatorServer(self._inject, self._stop, self._held, part.host, lookout)
+        exits.enter_context(server.open(part.folder, part.out))
 
     def _inject(self, table: str) -> Confirmed:
         self._peers.require_another()
@@ -223,7 +231,11 @@ class Startup:
 
     def _call_roll(self, group: ProcessGroup, stage: float) -> None:
         wait_s = self._part.wait_s
-        if not self._interrupts.until(lambda: not group.missing(stage), wait_s):
+
+        def progress() -> float:
+            return sum(group.pages.column(STAGE)) + sum(group.pages.column(DONE))
+
+        if not self._interrupts.until(lambda: not group.missing(stage), wait_s, progress):
             missing = group.missing(stage)
             more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
             names = ", ".join(missing[:20]) + more

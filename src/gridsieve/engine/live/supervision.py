@@ -13,6 +13,7 @@ from gridsieve.engine.live.judging import LocalJudge
 from gridsieve.engine.live.lag import Laggards, LagWatch
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.peers import Peers
+from gridsieve.engine.live.processes.status import PID
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import SimulatorError
@@ -105,7 +106,7 @@ class Supervision:
             time.sleep(_LOOK_S)
         self.share_the_rest()
         if part.host == 0 and not early:
-            self._await_others(rounds)
+            self.await_others(rounds)
         return early and (self.failure is None or self._superseded)
 
     def share_the_rest(self, judged: bool = False) -> None:
@@ -135,7 +136,7 @@ class Supervision:
         """Until the run's end, or until something ends this host's part of it."""
         part, (_, group, recorder) = self._part, running
         done, now, overdue_s = 0, time.monotonic(), 0.0
-        cut_due = now + SEGMENT_S
+        cut_due, pids = now + SEGMENT_S, list[float]()
         may_hang = any(island.plant for island in part.scenario.islands)
         while self.failure is None and self._end(group) is None:
             time.sleep(max(0.0, min(TICK_S, cut_due - time.monotonic())))
@@ -143,7 +144,9 @@ class Supervision:
             due = done + 1 if may_hang else int(group.clock.end)
             self._dispatcher.end_with_mates(group.mates_end())
             self._lag.blame(laggard := group.laggard())
-            if slowest != done or laggard is not None:  # that host watches its own plants
+            before, pids = pids, group.pages.column(PID)  # a round may wait for many restarts
+            # Another host that lags watches its own plants.
+            if slowest != done or pids != before or laggard is not None:
                 done, overdue_s = slowest, 0.0
             elif part.waits or group.clock.position() > due:
                 overdue_s += min(now - looked, SEGMENT_S)  # a freeze stops the launcher too
@@ -171,7 +174,7 @@ class Supervision:
                     return
                 self._interrupt()
 
-    def _await_others(self, rounds: int) -> None:
+    def await_others(self, rounds: int) -> None:
         """Go on showing the run, for as long as a cell that is behind is heard of."""
         part = self._part
         heard = dict.fromkeys(range(1, len(part.names)) if part.waits else [], -math.inf)
@@ -184,6 +187,7 @@ class Supervision:
             if heard:
                 if self._interrupts.interrupted:
                     return self._interrupt()
+                self._peers.listen()
                 self._share(self._embargo.release(self._peers.backup_has))
                 self._show_progress(rounds)
                 time.sleep(SEGMENT_S if self._laggards.current(now) else TICK_S)

@@ -19,6 +19,11 @@ STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the roun
 SPARE_LEAD_S = 1.0  # a restart's process is forked between once and twice this long before it
 
 
+def awaiting_round(step: Step) -> int:
+    """The first to begin after it. A start or a wake comes within its own round."""
+    return step.round if step.action in ("kill", "pause") else step.round + 1
+
+
 class Agenda:
     """Its queues hold a worker and a step, in their order."""
 
@@ -36,6 +41,7 @@ class Agenda:
         self._steps = {worker: self._work_out(worker) for worker in controllers}
         self._taken = dict.fromkeys(controllers, -1)  # the planned round of the last step
         self._ahead: dict[int, deque[tuple[int, Step]]] = {}  # by hold
+        self._unfinished: dict[int, float] = {}  # by worker: see ``hold``
         self.unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
 
     def take_up(self) -> None:
@@ -63,8 +69,20 @@ class Agenda:
                     yield worker, step
                     self._post_next_stop(worker)
 
+    def hold(self, worker: int, round: float | None) -> None:
+        """This round waits for a step that was due, and is not yet carried out; if any is."""
+        if round is None:
+            del self._unfinished[worker]
+        else:
+            self._unfinished[worker] = round
+        self._post_next_stop(worker)
+
+    def next_start(self, worker: int) -> Step | None:
+        return next((step for step in self._later(worker) if step.action == "start"), None)
+
     def drop(self, worker: int) -> None:
-        self._steps.pop(worker, None)
+        if self._steps.pop(worker, None) is not None:
+            self._pages.set(worker, NEXT_STOP, math.inf)
         self._line_up(self._all_but({worker}))
         self.unprovided = deque(item for item in self.unprovided if item[0] != worker)
 
@@ -127,9 +145,9 @@ class Agenda:
             self._ahead[self._plan.children[worker].hold].append((worker, step))
 
     def _post_next_stop(self, worker: int) -> None:
-        """Where time waits, the controller cannot begin that round before the signal."""
-        stops = (step.round for step in self._later(worker) if step.action in ("kill", "pause"))
-        self._pages.set(worker, NEXT_STOP, float(next(stops, math.inf)))
+        """Where time waits, it does so for the fork server."""
+        planned = next(map(awaiting_round, self._later(worker)), math.inf)
+        self._pages.set(worker, NEXT_STOP, float(self._unfinished.get(worker, planned)))
 
     def _later(self, worker: int) -> Iterator[Step]:
         steps = self._steps[worker]

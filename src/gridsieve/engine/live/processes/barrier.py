@@ -141,13 +141,12 @@ class Barrier:
         return self._pages.get(worker, DONE) < float(round)
 
     def _holds_up(self, worker: i64, round: i64) -> bool:
-        """It has not ended the round before, or it is to be stopped before this one."""
+        """It has not ended the round before, or its fork server has to act before this one."""
         pages, at = self._pages, float(round)
         lags = self._owes(worker, round) or self._is_syncing(worker)
         if lags and round > self._clock.first and pages.get(worker, EXPECTED) < at:
             return not pages.get(worker, PAUSED)
-        stops = pages.get(worker, NEXT_STOP) <= at and round < self._clock.end
-        return stops and pages.get(worker, EXPECTED) < math.inf
+        return pages.get(worker, NEXT_STOP) <= at and round < self._clock.end
 
     def _is_syncing(self, worker: i64) -> bool:
         if not self._pages.get(worker, WOKE):
@@ -159,7 +158,7 @@ class Barrier:
         pages, period = self._pages, self._clock.period
         pid, woke = int(pages.get(worker, PID)), pages.get(worker, WOKE)
         owes = self._owes(worker, round)
-        if not pid or not (woke or (long and owes)):
+        if not pid or pages.get(worker, EXPECTED) == math.inf or not (woke or (long and owes)):
             return True
         times = self._times if owes else self._syncs
         if worker not in times:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from gridsieve.engine.live.processes import forks, kernel
 from gridsieve.engine.live.processes.affinity import stand_aside, step_in
-from gridsieve.engine.live.processes.agenda import Agenda
+from gridsieve.engine.live.processes.agenda import Agenda, awaiting_round
 from gridsieve.engine.live.processes.backgrounds import BackgroundWatch
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.hangs import RoundWatch
@@ -26,6 +26,7 @@ from gridsieve.engine.live.processes.status import (
     PAUSED,
     PID,
     SKIPPING,
+    SPARE,
     StatusPages,
 )
 from gridsieve.engine.live.processes.worker import Birth
@@ -72,7 +73,7 @@ class ForkServer:
         self._rounds = RoundWatch(self._pages, watched, self.tell)
         self._agenda = Agenda(plan, list(self._controllers), self._clock, self._pages, self.tell)
         self._down: dict[int, int] = {}  # by worker: the first round that its last signal stopped
-        self._starts: deque[tuple[int, Step]] = deque()  # due, but waiting for a fork or a death
+        self._queues: dict[int, deque[Step]] = {}  # by worker: due, but behind a fork or a death
         self._pids: dict[int, int] = {}  # by worker, until it is reaped
         self._spares: dict[int, Spare] = {}  # by worker
         self._killed: set[int] = set()  # workers
@@ -116,7 +117,7 @@ class ForkServer:
             self._look()
             backgrounds.look(min(clock.position(), float(clock.end)))
             self._programs.look()
-            self._hasten({worker for worker, _ in self._starts})
+            self._hasten(set(self._queues))
             if time.monotonic() > accounted + ACCOUNT_S:
                 accounted = self._account()
             wait_s = self._use_time()
@@ -145,20 +146,23 @@ class ForkServer:
     def _take_orders(self) -> None:
         """A spare may be meant for another disk than a new order gives its node."""
         for worker in self._agenda.take_orders() & self._spares.keys():
-            os.kill(self._spares[worker].pid, signal.SIGKILL)
-            self._spares[worker] = self._spares[worker]._replace(round=-1)
+            self._discard_spare(worker)
+
+    def _discard_spare(self, worker: int) -> None:
+        os.kill(self._spares[worker].pid, signal.SIGKILL)
+        self._spares[worker] = self._spares[worker]._replace(round=-1)
 
     def _use_time(self) -> float:
         """Fork, if that is due and delays nothing. Returns how long there is nothing to do."""
         agenda = self._agenda
         wait_s = min(LOOK_S, agenda.next_due() - time.monotonic())
-        if self._starts:
-            return 0.0 if self._start_next() else min(wait_s, 0.001)
+        if self._queues:
+            return 0.0 if self._take_queued() else min(wait_s, 0.001)
         if agenda.unprovided and wait_s > FORK_S:
             wait_s = min(wait_s, agenda.fork_due(*agenda.unprovided[0]) - time.monotonic())
             if wait_s <= 0.0:
-                worker, step = agenda.unprovided.popleft()
-                if worker not in self._spares and time.monotonic() < agenda.due(worker, step):
+                worker, _ = agenda.unprovided.popleft()
+                if worker not in self._spares and (step := agenda.next_start(worker)):
                     self._spares[worker] = self._spare(worker, step)
         return wait_s
 
@@ -171,9 +175,9 @@ class ForkServer:
 
     def _apply(self, worker: int, step: Step) -> None:
         """Signals go out at once. Starts may need a fork, so they queue behind any signal."""
-        waiting = any(worker == other for other, _ in self._starts)
-        if waiting or step.action == "start":
-            self._starts.append((worker, step))
+        if worker in self._queues or step.action == "start":
+            (queue := self._queues.setdefault(worker, deque())).append(step)
+            self._agenda.hold(worker, self._awaiting_round(worker, queue[0]))
         else:
             self._signal(worker, step)
 
@@ -214,32 +218,46 @@ class ForkServer:
     def _tell_step(self, worker: int, step: Step, first: int) -> None:
         self.tell(Signalled(max(step.round, first), self._children[worker].name, step.round))
 
-    def _start_next(self) -> bool:
-        """Carry out the first step in the queue whose node's last process is no longer dying.
+    def _take_queued(self) -> bool:
+        """Do one thing for the first node whose queue can go on. False if none can."""
+        for worker, queue in self._queues.items():
+            has_acted = worker not in self._killed and self._advance(worker, queue)
+            self._agenda.hold(worker, self._awaiting_round(worker, queue[0]) if queue else None)
+            if has_acted:
+                if not queue:
+                    del self._queues[worker]
+                return True
+        return False
 
-        However late a kill was, the node stays down for a round, so no round has two processes.
+    def _awaiting_round(self, worker: int, step: Step) -> float:
+        """Time waits for a killed process while that lacks a core, but not for its disk."""
+        if worker in self._killed and not kernel.wants_a_core(self._pids[worker]):
+            return math.inf
+        return max(awaiting_round(step), self._down[worker] + 2)
+
+    def _advance(self, worker: int, queue: deque[Step]) -> bool:
+        """However late a kill was, the node stays down for a round, so no round has two processes.
+
+        A start is dated before the gate opens, since the new process may then take this one's core.
         """
-        if not (free := [item for item in self._starts if item[0] not in self._killed]):
-            return False
-        worker, step = free[0]
-        spare = self._spares.get(worker)
-        if spare is not None and spare.round < 0:
-            return False
-        if self._round(worker) <= self._down[worker] and step.action == "start":
-            return False
-        self._starts.remove(free[0])
+        step, spare = queue[0], self._spares.get(worker)
         if step.action != "start":
-            self._signal(worker, step)
+            self._signal(worker, queue.popleft())
             return True
-        if spare is not None and spare.round == step.round:
-            del self._spares[worker]
-        else:
-            spare = self._spare(worker, step)
+        if spare is None:
+            self._spares[worker] = self._spare(worker, step)
+            return True
+        if spare.round != step.round:
+            self._discard_spare(worker)
+            return False
+        is_ready = not self._clock.waits or self._pages.get(worker, SPARE) == step.round
+        if not is_ready or (first := self._round(worker)) <= self._down[worker]:
+            return False
+        self._tell_step(worker, queue.popleft(), first)
+        self._pids[worker] = self._spares.pop(worker).pid
+        self._pages.set(worker, PID, float(spare.pid))
         os.eventfd_write(spare.gate, 1)
         os.close(spare.gate)
-        self._pids[worker] = spare.pid
-        self._pages.set(worker, PID, float(spare.pid))
-        self._tell_step(worker, step, self._round(worker))
         return True
 
     def _reap(self) -> None:
@@ -269,7 +287,7 @@ class ForkServer:
         if now < before + _LOOK_ROUNDS:
             return
         self._looked = now
-        for worker, step in self._starts:
+        for worker, (step, *_) in self._queues.items():
             late = now > step.round + _LOOK_ROUNDS
             if late and worker in self._killed and self._pids[worker] not in self._lingering:
                 self._lingering.add(self._pids[worker])
@@ -305,7 +323,7 @@ class ForkServer:
         round = self._round(worker)
         name = self._children.pop(worker).name  # it stays down, whatever the scenario has planned
         self._agenda.drop(worker)
-        self._starts = deque(item for item in self._starts if item[0] != worker)
+        self._queues.pop(worker, None)
         if (
             -code in (signal.SIGKILL, signal.SIGTERM)
             and self._started
@@ -342,6 +360,7 @@ class ForkServer:
 
     def _spare(self, worker: int, step: Step) -> Spare:
         gate = os.eventfd(0)
+        self._pages.set(worker, SPARE, 0.0)
         return Spare(self._fork(worker, step, gate), step.round, gate)
 
     def _fork(self, worker: int, restart: Step | None, gate: int) -> int:

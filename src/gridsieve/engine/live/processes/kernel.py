@@ -52,6 +52,10 @@ def family(pid: int) -> dict[int, bool]:
     return _tree(pid, {one for at in _ADOPTERS for one in children(at, at) if _founder(one) == pid})
 
 
+def wants_a_core(pid: int) -> bool:
+    return _tree(pid, set())[pid]
+
+
 def _tree(pid: int, below: set[int]) -> dict[int, bool]:
     found = {pid: False}
     for thread in list(os.scandir(f"/proc/{pid}/task")):

@@ -21,6 +21,7 @@ DONE: Final = 1  # its last round, plus one
 STAGE: Final = 2
 MEAN_COST: Final = 3  # CPU seconds in a round of the warm-up
 CALM_COST: Final = 4  # the same for one of its lighter rounds
+SPARE: Final = 4  # later, the round of the restart for which a process stands ready
 BEHIND: Final = 5  # the most rounds by which it was late, since the monitor took the cell
 # Of a controller. What changes in every round shares one cache line.
 WOKE: Final = 6  # when it began the round that it is in, on the monotonic clock; 0 between two
@@ -39,7 +40,7 @@ ANSWERED: Final = 18  # and on, by seat: the position before which that host sen
 PID: Final = 12
 PAUSED: Final = 13  # 1 while an event has it paused
 EXPECTED: Final = 14  # the round from which it is to run; infinity while it cannot
-NEXT_STOP: Final = 15  # the first round of its next crash or pause, until the signal has gone out
+NEXT_STOP: Final = 15  # the round that has to wait for its next kill, pause, start or wake
 FRAMES: Final = 128  # the byte at which the converter's last two samples lie
 
 # The stages.

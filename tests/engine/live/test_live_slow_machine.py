@@ -1,0 +1,64 @@
+"""Where the simulator's own processes are slow, that costs time and never the verdict."""
+
+import pytest
+from live_rigs import hijack, scenario
+
+pytestmark = pytest.mark.serial
+
+A = "isle-0/1"
+
+# The fork server loses its core to each process that it lets through a gate.
+PREEMPTED = """
+import os, time
+write = os.eventfd_write
+def slow(*words):
+    write(*words)
+    time.sleep(0.5 * (b"forkserver" in open("/proc/self/cmdline", "rb").read()))
+os.eventfd_write = slow
+"""
+
+SLOW_BIRTH = """
+import time
+from gridsieve.engine.live.processes import forks
+become = forks.become
+forks.become = lambda plan, birth, *more: (time.sleep({}), become(plan, birth, *more))
+"""
+
+
+@pytest.fixture
+def patched(tmp_path):
+    def patched(code):
+        (tmp_path / "sitecustomize.py").write_text(code)
+        return {"PYTHONPATH": str(tmp_path)}
+
+    return patched
+
+
+def test_a_restart_is_dated_before_its_first_row(start, write, patched):
+    crash = {"at": 60, "until": 80, "do": "crash", "nodes": [A]}
+    write(scenario(200, hijack(20, "isle-0/0"), crash))
+    run = start("out", env=patched(PREEMPTED))
+    run.ends(0)
+    (hit,) = run.rows("events", do="crash")
+    assert hit["until"] == min(round for round in run.rounds_of(A) if round > 60)
+
+
+def test_time_waits_for_restarts_that_take_longer_than_their_period(start, write, patched):
+    write(scenario(160, {"at": 30, "until": 150, "period": 20, "do": "crash", "nodes": [A]}))
+    run = start("out", env=patched(SLOW_BIRTH.format("0.6 * bool(birth.restart)")))
+    run.ends(0)
+    assert sorted(row["round"] for row in run.rows("events")) == [*range(30, 150, 20)]
+    assert run.rounds_of(A) & set(range(40, 130))
+
+
+def test_a_roll_call_lasts_while_processes_keep_answering(start, write, patched):
+    write(scenario(20, controllers=8))
+    run = start("out", "--wait", 10, env=patched(SLOW_BIRTH.format("1.3 * birth.worker")))
+    run.ends(0)
+
+
+def test_it_ends_once_none_has_for_the_wait(start, write, patched):
+    write(scenario(20))
+    run = start("out", "--wait", 1, env=patched(SLOW_BIRTH.format("600 * (birth.worker == 1)")))
+    run.ends(3)
+    assert "roll call: no answer from" in run.text and A in run.text
