@@ -135,3 +135,12 @@ def test_a_fault_that_is_observed_piece_by_piece_is_told_once():
     syncs = [SlowSync(*span, "isle-0/1") for span in [(10, 16), (10, 26), (40, 46)]]
     told = [(one.kind, one.round) for one in bulletin.faults([*beats, *syncs])]
     assert told == [("silence", 14), ("silence", 60), ("slow_sync", 10), ("slow_sync", 40)]
+
+
+def test_a_host_that_rejoins_tells_of_no_fault_that_it_was_away_for():
+    here, elsewhere = "isle-0/0", "isle-0/1"
+    missed = {"at": 20, "until": 40, "do": "crash", "nodes": [here, elsewhere]}
+    lasting = {"at": 45, "until": 60, "do": "pause", "nodes": [here]}
+    bulletin = Bulletin(scenarios.loads(scenario(100, missed, lasting)), 0, [0], {here})
+    told = [(one.kind, one.node) for one in bulletin.due(70, first=50)]
+    assert told == [("crash", elsewhere), ("pause", here)]

@@ -2,7 +2,7 @@
 
 import re
 from bisect import insort
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any, Final
 
 import msgspec
@@ -27,11 +27,15 @@ _KINDS: Final[dict[type[Observation], tuple[str, int]]] = {
 class Bulletin:
     """It tells the events of the ``islands`` whose plants run here, and all else that it sees."""
 
-    def __init__(self, scenario: Scenario, host: int, islands: list[int]) -> None:
+    def __init__(
+        self, scenario: Scenario, host: int, islands: list[int], nodes: Container[str] = ()
+    ) -> None:
+        """``nodes`` are the controllers that run here."""
+        self._nodes = nodes
         self._islands = scenario.islands
         self._host = host
         self._own = {scenario.islands[number].name for number in islands}
-        self._planned: list[Mishap] = []  # the next is the last
+        self._planned: list[tuple[Mishap, int | None]] = []  # the next is the last
         self._spans: dict[tuple[object, ...], tuple[int, int]] = {}  # the latest, by what and whom
         self.plan(scenario.events[::-1])
 
@@ -41,12 +45,19 @@ class Bulletin:
                 for node in dict.fromkeys(event.named):
                     if node.partition("/")[0] in self._own:
                         mishap = Mishap(event.at, self._host, event.do, node, planned=True)
-                        insort(self._planned, mishap, key=lambda one: -one.round)
+                        is_here = event.kind.target == "plant" or node in self._nodes
+                        missed_at = event.until if is_here else None
+                        insort(self._planned, (mishap, missed_at), key=lambda one: -one[0].round)
 
-    def due(self, rounds: int) -> Iterator[Mishap]:
-        """The planned faults that have begun in so many rounds, each once."""
-        while self._planned and self._planned[-1].round < rounds:
-            yield self._planned.pop()
+    def due(self, rounds: int, first: int = 0) -> Iterator[Mishap]:
+        """The planned faults that have begun in so many rounds, each once.
+
+        This host does not carry out those that were over by its ``first`` round.
+        """
+        while self._planned and self._planned[-1][0].round < rounds:
+            mishap, missed_at = self._planned.pop()
+            if missed_at is None or first < missed_at:
+                yield mishap
 
     def faults(self, observations: Iterable[Observation]) -> Iterator[Mishap]:
         """What lasts is observed piece by piece, and told once."""

@@ -57,7 +57,9 @@ class Supervision:
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()
         self.failure: str | None = None
-        self._bulletin = Bulletin(part.scenario, part.host, part.layout.islands_on(part.host))
+        self._bulletin = Bulletin(
+            part.scenario, part.host, part.layout.islands_on(part.host), self._nodes
+        )
         self._superseded = False
         self._shown: set[str] = set()
         self._unshared: list[Observation] = []
@@ -129,7 +131,7 @@ class Supervision:
             time.sleep(_LOOK_S)
 
     def _take(self, running: Running, rounds: int) -> None:
-        self._unshared += self._bulletin.due(rounds)
+        self._unshared += self._bulletin.due(rounds, running.group.clock.first)
         self._unshared += self._bulletin.marks(running.recorder.take(running.group))
 
     def _watch(self, running: Running) -> None:
