@@ -313,10 +313,11 @@ def test_a_lie_is_judged_though_its_hijack_had_not_reached_the_neighbors_host(th
     first, _, third = three(2, DEAF, "--spread")  # host 2 runs isle-0/2
     amiss.touch()
     operator.inject(first.out, LIE | {"nodes": ["isle-0/0"]})
-    third.says("isle-0/0 isolated")
+    wait_for(lambda: store.read(third.out / "host-2/state/isle-0/2").notices)
     first.wait(2 * CLOCK_SKEW_ROUNDS)
     amiss.unlink()
     third.says("(injected)")
+    third.says("isle-0/0 isolated")
     operator.stop(first.out)
     first.process.wait(120)
     link = {"observer": "isle-0/2", "subject": "isle-0/0"}
