@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -507,9 +508,12 @@ def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start,
     run = start("out", *two_hosts(), *SPREAD)
     run.reach(50)
 
+    def is_a_part(process):
+        with suppress(psutil.NoSuchProcess):  # it has just ended
+            return "cluster.ssh" in " ".join(process.cmdline())
+
     def parts():
-        children = psutil.Process(run.process.pid).children()
-        return {one for one in alive(children) if "cluster.ssh" in " ".join(one.cmdline())}
+        return set(filter(is_a_part, alive(psutil.Process(run.process.pid).children())))
 
     (told,) = parts()
     told.terminate()
