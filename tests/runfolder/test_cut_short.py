@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import psutil
 import pyarrow.compute as pc
@@ -15,9 +16,12 @@ import pyarrow.parquet as pq
 import pytest
 from processes import logged_rounds
 
+from gridsieve import api, sweep
 from gridsieve.errors import InputError
 from gridsieve.records import log
 from gridsieve.system import folders
+from gridsieve.tools.explain import explain
+from gridsieve.tools.export import export
 
 VIRTUAL = ("--engine", "virtual", "--no-report")
 LIVE = ("--slowdown", 2, "--no-report")
@@ -210,6 +214,19 @@ def test_a_folder_may_have_a_colon_in_its_name(shell):
     shell("run", "small.toml", "--engine", "virtual", "--out", "run-2027-01-06T08:00")
     for command in (["verify"], ["gather"], ["export"], ["explain", "isle/2"]):
         shell(command[0], "run-2027-01-06T08:00", *command[1:])
+
+
+def test_python_may_name_a_folder_with_a_colon_too(shell, monkeypatch):
+    monkeypatch.chdir(shell.folder)
+    run = api.run("small.toml", "at-08:00", engine="virtual", workers=1)
+    page = (run.folder / "report.html").read_bytes()
+    assert run.verdict.status == "held"
+    assert api.open_run("at-08:00", workers=1).verdict == run.verdict
+    assert (run.folder / "report.html").read_bytes() == page
+    assert explain(run.folder, "isle/2").intact
+    assert all(path.exists() for path in export(run.folder, Path("at-08:01"), csv=True))
+    swept = sweep.run("small.toml", "at-08:02", seeds=1, workers=1, figures=False)
+    assert swept.table["status"].to_pylist() == ["held"]
 
 
 def test_a_tilde_that_the_shell_left_is_the_home_folder(shell, monkeypatch):

@@ -27,11 +27,10 @@ _LEAST_ADDRESS_BYTES = 1900 << 20
 
 
 class _PlainPath(click.Path):
-    """A shell leaves the tilde in ``--out=~/runs``, and PyArrow takes ``at-08:00`` for a URI."""
+    """A shell leaves the tilde in ``--out=~/runs``."""
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        path = os.path.expanduser(value)
-        return super().convert(Path(path).absolute() if ":" in path else path, param, ctx)
+        return super().convert(os.path.expanduser(value), param, ctx)
 
 
 PATH = _PlainPath(path_type=Path, readable=False)

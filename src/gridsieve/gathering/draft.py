@@ -12,11 +12,11 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from gridsieve.gathering import copies
 from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest, names, results, series
+from gridsieve.runfolder.tables import reader
 from gridsieve.system import folders
 
 _UNREADABLE = OSError, ValueError, pa.ArrowException
@@ -105,10 +105,10 @@ def _holdings(folder: Path, ignored: set[Path]) -> Counter[tuple[str, ...]]:
     counts = Counter[tuple[str, ...]]()
     for table in series.TABLES:
         for path in set(folder.glob(f"{table}.parquet/[0-9]*.parquet")) - ignored:
-            with suppress(*_UNREADABLE), pq.ParquetFile(path) as file:
+            with suppress(*_UNREADABLE), reader(path) as file:
                 counts[table, path.stem.partition("_")[0]] += file.metadata.num_rows
     for path in {folder / "verdicts.parquet"} - ignored:
-        with suppress(*_UNREADABLE), pq.ParquetFile(path) as file:
+        with suppress(*_UNREADABLE), reader(path) as file:
             rows = file.read(["verdict", "observer", "subject"]).to_pydict().values()
             counts.update(row for row in zip(*rows, strict=True) if row[0] == "hijacked")
     return counts

@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.runfolder.manifest import table_files
+from gridsieve.runfolder.tables import reader
 
 Rows = dict[str, Array]
 UNKNOWN = -1  # the code of a word that the reader was not given
@@ -165,9 +166,7 @@ def joined(parts: Sequence[Rows]) -> Rows:
 
 
 def _open(path: Path, words: list[str] | None = None) -> pq.ParquetFile:
-    return pq.ParquetFile(
-        path, read_dictionary=words, pre_buffer=False, page_checksum_verification=True
-    )
+    return reader(path, read_dictionary=words, pre_buffer=False, page_checksum_verification=True)
 
 
 def _select(rows: Rows, wanted: Array) -> Rows:

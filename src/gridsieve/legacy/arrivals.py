@@ -51,7 +51,7 @@ class RealLosses:
         self._run = msgspec.json.decode((folder / "run.json").read_bytes(), type=_Run)
         self._homes = {node: at for at, host in enumerate(self._run.hosts) for node in host.nodes}
         if self._run.format == 2:
-            with pq.ParquetFile(folder / "faults.parquet") as file:
+            with pq.ParquetFile(folder.absolute() / "faults.parquet") as file:
                 faults = file.read(use_threads=False).to_pylist()
             full = [fault for fault in faults if fault["detail"] == FULL_SOCKET]
             self._run.full_sockets = msgspec.convert(full, list[_FullSocket])

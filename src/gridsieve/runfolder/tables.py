@@ -96,8 +96,13 @@ def write(
                 file.write_table(table, size)
 
 
+def reader(path: Path, **options: Any) -> pq.ParquetFile:
+    """PyArrow would take a relative path with a colon for a URI, and expand a tilde in it."""
+    return pq.ParquetFile(path.absolute(), **options)
+
+
 def writer(path: Path, schema: pa.Schema, **options: Any) -> pq.ParquetWriter:
-    """PyArrow would take a relative path for a URI, and expand a tilde in it."""
+    """Likewise."""
     with folders.naming(path):
         return pq.ParquetWriter(path.absolute(), schema, write_page_checksum=True, **options)
 

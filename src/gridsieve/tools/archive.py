@@ -12,7 +12,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
 from gridsieve.errors import InputError
 from gridsieve.judge import case, hosts, measured, outside, tables
@@ -23,6 +22,7 @@ from gridsieve.legacy.folders import law_of, unrecorded
 from gridsieve.records.faults import KINDS, lost_disk
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest, names
+from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
 from gridsieve.scenario.model import Event, Island, Scenario
@@ -110,7 +110,7 @@ class IslandArchive:
         """The island's ``hijacked`` rows and all rows on this subject, in the table's order."""
         for group in self.groups["verdicts"]:
             with tables.reading(group.path, self.folder, self.problems):
-                with pq.ParquetFile(group.path) as file:
+                with reader(group.path) as file:
                     rows = file.read_row_group(group.number, use_threads=False)
                 words = {name: rows[name].cast("string") for name in Change._fields[1:4]}
                 wanted = pc.starts_with(words["verdict"], "hijacked")

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from gridsieve.errors import SimulatorError
 from gridsieve.judge import outside, tables
 from gridsieve.runfolder import manifest
+from gridsieve.runfolder.tables import reader
 from gridsieve.system import folders, workers
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export import carried, dataset, measurements
@@ -60,15 +61,15 @@ def _convert(table: Path, sheet: Path) -> None:
     problems: list[str] = []
     paths = manifest.table_files(table) or [table]
     schema = pa.schema([])
-    with tables.reading(paths[0], table.parent, problems):
-        schema = pq.read_schema(paths[0])
+    with tables.reading(paths[0], table.parent, problems), reader(paths[0]) as first:
+        schema = first.schema_arrow
     words = [field.name for field in schema if pa.types.is_string(field.type)]
 
     def batches() -> Iterator[pa.RecordBatch]:
         for path in paths:
             with (
                 tables.reading(path, table.parent, problems),
-                pq.ParquetFile(path, read_dictionary=words, pre_buffer=False) as file,
+                reader(path, read_dictionary=words, pre_buffer=False) as file,
             ):
                 for group in range(file.num_row_groups):
                     rows = file.read_row_group(group, schema.names, use_threads=False)
@@ -93,7 +94,7 @@ def write_table(archive: Archive, name: str, files: list[Path]) -> None:
     encodings = {field.name: "BYTE_STREAM_SPLIT" for field in schema if field.type == pa.float64()}
     with (
         pq.ParquetWriter(
-            files[0],
+            files[0].absolute(),
             schema,
             store_schema=False,
             compression="zstd",

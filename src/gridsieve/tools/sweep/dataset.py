@@ -6,11 +6,11 @@ import tempfile
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from gridsieve import api, plugins
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import names
+from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import Scenario, limits, parquet, settings
 from gridsieve.scenario.place import Place, named_file, read_text, shown
 from gridsieve.system import folders, workers
@@ -81,7 +81,7 @@ def _runs(folder: Path) -> pa.Table:
     if not path.is_file():
         raise InputError(f"{folder}: this sweep is not finished; repeat its command first")
     try:
-        with pq.ParquetFile(path) as file:
+        with reader(path) as file:
             place.at_most(file.metadata.num_rows, MOST_RUNS, "runs")
             runs = parquet.unpack(file, limits.FILE_BYTES, place)
     except pa.ArrowException as error:

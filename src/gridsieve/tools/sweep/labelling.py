@@ -14,13 +14,13 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
 from gridsieve.api import Run
 from gridsieve.judge import chunks, tables
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import LEFT_OUT, QUIET, STALE, VERDICT_NAMES, Array
 from gridsieve.judge.windows import lately
+from gridsieve.runfolder.tables import reader
 from gridsieve.scenario.model import Event
 from gridsieve.tools.archive import Archive, ArchivedHit
 from gridsieve.tools.sweep.detection import CAUSES, Climb, Detection, Score, ScoreTail
@@ -90,7 +90,7 @@ def _scores(groups: list[tables.Group], nodes: list[str]) -> dict[str, list[Arra
     """By name: the rounds, observers, subjects and values, in the order of time."""
     if not groups:
         return {}
-    table = pa.concat_tables(pq.ParquetFile(one.path).read_row_group(one.number) for one in groups)
+    table = pa.concat_tables(reader(one.path).read_row_group(one.number) for one in groups)
     table = table.filter(pc.is_in(table["observer"], pa.array(nodes))).sort_by("round")
     table = table.filter(pc.invert(pc.is_nan(table["value"])))
     found = {}
