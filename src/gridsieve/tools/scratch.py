@@ -2,11 +2,15 @@
 
 from pathlib import Path
 
+import numpy as np
+
 import gridsieve.engine.virtual  # noqa: F401 - now, so that forked workers need not each import it
 from gridsieve import api, plugins
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.conclusion import conclude
 from gridsieve.gathering.follower import Follower
+from gridsieve.judge import tables
+from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Verdict
 from gridsieve.records import log
 from gridsieve.runfolder.assembly import IslandRows
@@ -40,6 +44,22 @@ def logged_rows(scenario: Scenario, folder: str) -> Batches:
             parcel.lines, parcel.records = [], {}
             found.add(entry.head.key, parcel)
     return found.take(scenario.rounds, last=True)
+
+
+def logged_grid(scenario: Scenario, folder: str) -> tuple[Array, Array, Array]:
+    """Of those, by round: the voltages in `bus_order`, and each converter's share and setpoint."""
+    (island,) = scenario.islands
+    rows, converters = logged_rows(scenario, folder), len(island.converters)
+
+    def read(table: str, column: str) -> Array:
+        return tables.as_numpy(rows[table][column], np.nan).reshape(scenario.rounds, -1)
+
+    voltage, share, setpoint = (
+        read("plant", name)[:, :converters] for name in ("voltage", "share", "setpoint")
+    )
+    if island.plain_buses:
+        voltage = np.hstack([voltage, read("buses", "voltage")])
+    return voltage, share, setpoint
 
 
 def _record(scenario: Scenario, folder: Path, simulate_rig: bool, gathers: bool) -> None:

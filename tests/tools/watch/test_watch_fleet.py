@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 import gridsieve
-from gridsieve.engine.live.glances import Glance, Glancer
+from gridsieve.engine.live.glances import Glance, Glancer, Ran
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.records import log
 from gridsieve.records.info import Cell
@@ -18,6 +18,7 @@ from gridsieve.records.raw import ROW_SIZE
 from gridsieve.records.segment import Host, Rows, Segment, SegmentKey, Start
 from gridsieve.scenario import from_dict, read_event
 from gridsieve.tools.watch.fleet import FleetView
+from gridsieve.tools.watch.island import IslandView
 
 SCENARIO = {
     "rounds": 420,
@@ -223,3 +224,30 @@ def test_a_broken_promise_heads_the_feed_once():
     first, *later = fleet.news("i", "")["items"]
     assert (first.round, first.node, first.words) == (70, "i/2", "caught is broken: it never did")
     assert later and first not in later
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [
+            {"at": 100, "do": "crash", "nodes": OTHERS},
+            {"at": 200, "do": "reinstate", "nodes": ["i/1"]},
+        ],
+        [{"at": 100, "do": "hijack", "nodes": OTHERS, "attack": "stealth"}],
+    ],
+)
+def test_an_isolation_stands_until_a_neighbor_is_known_to_lift_it(monkeypatch, events):
+    news = news_of(monkeypatch, HIJACK | {"until": 200}, *events)
+    assert news["tiles"][0].dots[1] == "hijacked"
+    assert "no longer isolated" not in [item.words for item in news["items"]]
+
+
+def test_a_mark_that_is_lifted_raises_no_alarm():
+    scenario, feed = gridsieve.build({"island": [{"controllers": 4, "degree": 3}]}), []
+    view = IslandView(scenario.islands[0], scenario, feed)
+    view.ran(Ran(island=0, nodes=[0, 1, 2, 3], first=0, until=100))
+    view.advance(100, [[50, observer, 1, 0, "faulty", "its own word", 0] for observer in (0, 2, 3)])
+    view.advance(400, [])  # all are paused
+    view.ran(Ran(island=0, nodes=[0, 1, 2, 3], first=410, until=425))
+    view.advance(425, [[411, observer, 1, 0, "trusted", "in order", 0] for observer in (0, 2, 3)])
+    assert [(item.round, item.kind) for item in feed] == [(50, "faulty")]

@@ -1,6 +1,7 @@
 """A chart with its data, which shows itself in a notebook and can be saved."""
 
 import re
+import resource
 from dataclasses import dataclass, field
 from functools import cached_property
 from importlib.util import find_spec
@@ -42,17 +43,26 @@ _NOT_IN_XML: Final = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 
 def can_save() -> bool:
-    return find_spec("vl_convert") is not None
+    return _obstacle() is None
+
+
+def _obstacle() -> str | None:
+    if find_spec("vl_convert") is None:
+        return (
+            "figures as files need the extra `figures`. "
+            "Install gridsieve[figures], or run: pip install vl-convert-python"
+        )
+    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        # vl-convert reserves tens of gigabytes of addresses, or aborts the process.
+        return "figures as files need unlimited address space. Give `ulimit -v unlimited`"
+    return None
 
 
 def check_format(format: str) -> None:
     if format not in FORMATS:
         raise InputError(f"there is no format {format!r}; choose from {', '.join(FORMATS)}")
-    if not can_save():
-        raise InputError(
-            "figures as files need the extra `figures`. "
-            "Install gridsieve[figures], or run: pip install vl-convert-python"
-        )
+    if obstacle := _obstacle():
+        raise InputError(obstacle)
 
 
 def styled(spec: Spec) -> Spec:

@@ -4,11 +4,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.judge import tables
 from gridsieve.judge.setting import MOST_CONTROLLERS
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.scenario import events, series
@@ -16,7 +14,7 @@ from gridsieve.scenario.model import Control, Island, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.check.result import Rehearsal
-from gridsieve.tools.scratch import logged_rows, scratch_verdict
+from gridsieve.tools.scratch import logged_grid, scratch_verdict
 
 _BUDGET = 2_000_000  # controller-rounds for the whole fleet: about half a minute of one core
 _OPENING = 2 * QUIET  # rounds
@@ -63,22 +61,14 @@ def rehearse(part: Scenario, rounds: int) -> tuple[Rehearsal, Trace | None]:
     except (OSError, InputError, SimulatorError) as error:  # the rest of the analysis still holds
         return Rehearsal(rounds=0, broken=[], prevented_by=str(error)), None
     broken = [name for name, status in verdict.promises.items() if status == "broken"]
-    return Rehearsal(rounds=rounds, broken=broken), opening
+    left = [one for island in verdict.islands for one in island.assumptions_left]
+    return Rehearsal(rounds=rounds, broken=broken, assumptions_left=left), opening
 
 
 def _opening(part: Scenario, folder: str) -> Trace | None:
     (island,) = part.islands
-    schedule, converters = Schedule(part, island), len(island.converters)
+    schedule = Schedule(part, island)
     schedule.advance(0)
     if min(part.rounds, schedule.due) < _OPENING or island.equipped_buses:
         return None
-    rows = logged_rows(part, folder)
-
-    def read(table: str, column: str) -> Array:
-        values = tables.as_numpy(rows[table][column], np.nan)
-        return values.reshape(part.rounds, -1)[:_OPENING]
-
-    voltage, share, setpoint = (read("plant", name)[:, :converters] for name in Trace._fields)
-    if island.plain_buses:
-        voltage = np.hstack([voltage, read("buses", "voltage")])
-    return Trace(voltage, share, setpoint)
+    return Trace(*(values[:_OPENING] for values in logged_grid(part, folder)))

@@ -4,6 +4,7 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
+from gridsieve.judge.verdict import Departure
 from gridsieve.scenario.model import Meter
 
 FORMAT: Final = 2
@@ -104,6 +105,7 @@ class Rehearsal(Struct, kw_only=True):
 
     rounds: int
     broken: list[str]  # promises
+    assumptions_left: list[Departure] = []
     prevented_by: str | None = None  # what kept it from running any round, such as a full disk
 
 

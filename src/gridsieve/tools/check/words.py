@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from gridsieve.judge.terms import QUIET
+from gridsieve.judge.verdict import Departure
 from gridsieve.tools.check.result import (
     Analysis,
     Assumption,
@@ -201,6 +202,13 @@ def _trouble(island: IslandAnalysis) -> str | None:
     return None
 
 
+def _unforeseen(island: IslandAnalysis) -> list[Departure]:
+    """What only its trial run shows, such as a battery that runs empty."""
+    foreseen = {one.assumption for one in island.departures}
+    left = island.rehearsal.assumptions_left if island.rehearsal else []
+    return [one for one in left if one.assumption not in foreseen]
+
+
 def _untried(island: IslandAnalysis, analysis: Analysis) -> bool:
     """Whether its trial run stopped short of the scenario's end. Then it gets no all-clear."""
     return island.rehearsal is not None and island.rehearsal.rounds < analysis.rounds
@@ -237,6 +245,8 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     yield from _range_promise(island, f)
     if trouble := _trouble(island):
         yield trouble
+    for left in _unforeseen(island)[:1]:
+        yield f"Its trial run leaves an assumption in round {left.start}: {left.words}."
     if island.policy == "trim" and island.robustness.at_least <= 2 * f:
         doubt = "is not" if island.robustness.at_most <= 2 * f else "may not be"
         yield f"It {doubt} {2 * f + 1}-robust, which `trim` needs to be sure of agreeing."
@@ -307,7 +317,8 @@ def _summary(analysis: Analysis) -> Iterator[str]:
 
 def _unpromised(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     """Each reason why some promise is not made of this island, or is not kept."""
-    hijacks, left = max(analysis.f, 1), {one.assumption for one in island.departures}
+    hijacks, left = max(analysis.f, 1), {one.assumption for one in _unforeseen(island)}
+    left |= {one.assumption for one in island.departures}
     if island.policy != "screened":
         yield "Under another policy than `screened`, which alone makes the promises"
     if island.controllers <= 2 * hijacks:

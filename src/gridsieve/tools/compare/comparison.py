@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from gridsieve import api
@@ -193,18 +192,6 @@ def _broken(verdict: Verdict, ran: dict[str, Array]) -> set[str]:
     return found
 
 
-def _unsafe_rounds(verdict: Verdict, ran: dict[str, Array]) -> int:
-    """In the rounds that both ran. Incidents may overlap."""
-    unsafe = {name: np.zeros_like(rounds) for name, rounds in ran.items()}
-    for one in (incident for incident in verdict.incidents if incident.island in ran):
-        unsafe[one.island][one.round : one.until] = True
-    found = {name: int((unsafe[name] & ran[name]).sum()) for name in ran}
-    for island in verdict.islands if verdict.unlisted_incidents else ():
-        if island.name in ran and ran[island.name].sum() == verdict.rounds_run:
-            found[island.name] = island.harm.unsafe_rounds or 0
-    return sum(found.values())
-
-
 def _write(
     runs: list[api.Run], titles: list[str], notes: list[str], folder: Path, workers: int | None
 ) -> Comparison:
@@ -217,8 +204,9 @@ def _write(
         raise InputError("no round of any island ran in both runs")
     order = sorted(range(len(measured)), key=lambda number: -measured[number].size)
     broken = [_broken(run.verdict, ran) for run in runs]
-    unsafe = [_unsafe_rounds(run.verdict, ran) for run in runs]
-    added_s = (unsafe[0] - unsafe[1]) * archives[0].scenario.round_ms / 1000
+    added_s = (
+        sum(island.unsafe_rounds for island in measured) * archives[0].scenario.round_ms / 1000
+    )
     result = Comparison(
         page=str(folder / "compare.html"),
         runs=list(map(_summary, runs, titles, (archive.scenario for archive in archives))),

@@ -10,6 +10,7 @@ from gridsieve.api import Run
 from gridsieve.judge import chunks
 from gridsieve.judge.case import Case
 from gridsieve.judge.energy import EnergyMeter, added
+from gridsieve.judge.promises.safe import beyond
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
 from gridsieve.scenario.model import Island
@@ -37,6 +38,7 @@ class IslandShifts(Struct, kw_only=True):
     # The first run's less the second's:
     kwh: dict[str, float] = {}  # that each converter gave on balance, a hijacked one too
     unserved_kwh: float = 0.0
+    unsafe_rounds: int = 0
 
     @property
     def size(self) -> float:
@@ -62,14 +64,15 @@ def measure(cases: tuple[Case, Case]) -> tuple[IslandShifts, Array]:
     amperes = [np.array(rated_amperes(case.island)[converters]) for case in cases]
 
     def shift(values: list[Array], bases: list[Array], start: int) -> Shift:
+        """The values are each run's least and greatest, by round and bus."""
         real = np.nan_to_num(values[0] * bases[0] - values[1] * bases[1])
-        row, bus = np.unravel_index(np.abs(real).argmax(), real.shape)
-        if not (most := float(real[row, bus])):
+        end, row, bus = np.unravel_index(np.abs(real).argmax(), real.shape)
+        if not (most := float(real[end, row, bus])):
             return Shift()
         per_unit = most / float(bases[0][bus])
         return Shift(node=names[bus], round=start + int(row), per_unit=per_unit, real=most)
 
-    voltages, currents, ran = [Shift()], [Shift()], []
+    voltages, currents, ran, unsafe = [Shift()], [Shift()], [], 0
     settings = [_grid_alone(case) for case in cases]
     meters = [EnergyMeter(setting) for setting in settings]
     for one, other in zip(*(chunks.read(setting, []) for setting in settings), strict=False):
@@ -78,18 +81,29 @@ def measure(cases: tuple[Case, Case]) -> tuple[IslandShifts, Array]:
         for meter, chunk in zip(meters, (one, other), strict=True):
             meter.see(chunk, np.pad(ran[-1], (0, chunk.stop - chunk.start - len(ran[-1]))))
         honest = one.honest[both, converters] & other.honest[both, converters]
-        levels = [one.bus_voltage[both, columns[0]], other.bus_voltage[both, columns[1]]]
+        pair = zip((one, other), columns, strict=True)
+        levels = [np.stack(each.extremes("voltage"))[:, both, own] for each, own in pair]
         voltages.append(shift(levels, volts, one.start))
-        shares = [each.share[both, converters] * honest for each in (one, other)]
-        currents.append(shift(shares, amperes, one.start))
+        shares = [np.stack(each.extremes("share"))[:, both, converters] for each in (one, other)]
+        currents.append(shift([own * honest for own in shares], amperes, one.start))
+        first, second = (_unsafe(each)[: len(ran[-1])] for each in (one, other))
+        unsafe += int(np.nansum(first - second))
     found = IslandShifts(name=island.name, voltage=greatest(voltages), current=greatest(currents))
+    found.unsafe_rounds = unsafe
     found.kwh, found.unserved_kwh = added(*(meter.total() for meter in meters))
     return found, np.concatenate(ran)
 
 
+def _unsafe(chunk: chunks.Chunk) -> Array:
+    """By new round: 1 if it was outside the limits, and NaN if unknown. None such is thinned."""
+    excess = np.hstack([beyond(chunk, "voltage")[2], beyond(chunk, "share")[2]])
+    known = chunk.plant_present.any(axis=1) | chunk.setting.timeline.thinned[chunk.stretch]
+    return np.where(known[chunk.new], (excess > 0).any(axis=1), np.nan)
+
+
 def _grid_alone(case: Case) -> Setting:
     """Without what the controllers recorded, which is most of the reading."""
-    wanted = "plant", "buses", "equipment"
+    wanted = "plant", "buses", "peaks", "equipment"
     groups = {table: found for table, found in case.groups.items() if table in wanted}
     return Setting(replace(case, groups=groups))
 

@@ -32,7 +32,8 @@ def grounds(
         return [words, *errors]
     if reason == BROKEN.reason:
         return _droop_line(site.make, sensed) + errors
-    return _claims(_rows(archived, "claims", node, round), sensed) + errors
+    claims, own = (_rows(archived, table, node, round) for table in ("claims", "rounds"))
+    return _claims(claims, own, sensed) + errors
 
 
 def _rows(archived: IslandArchive, table: str, node: str, round: int) -> list[Row]:
@@ -95,9 +96,16 @@ def _sensor_errors(accuracy: Accuracy, sensed: list[Row]) -> list[str]:
     return words
 
 
-def _claims(claims: list[Row], sensed: list[Row]) -> list[str]:
-    """The last lie about each of its readings."""
-    truth = {row["round"]: row for row in sensed}
+def _claims(claims: list[Row], own: list[Row], sensed: list[Row]) -> list[str]:
+    """The last lie about each of its readings.
+
+    It is no lie to send the newest sample that it has, or at a limit its asked share.
+    """
+    samples, truth = {row["round"]: row for row in sensed}, {}
+    for row in own:
+        if sample := samples.get(row["round"] - (row.get("sample_age") or 0)):
+            asked = row.get("asked_share")
+            truth[row["round"]] = sample if asked is None else sample | {"sensed_share": asked}
     words = {}
     for claim in claims:
         for name in ("voltage", "share") if claim["round"] in truth else ():

@@ -74,8 +74,9 @@ def _line_currents(plant: Plant, chunk: Chunk) -> Array:
         plant.step(chunk.start + row)
         found[row] = np.frombuffer(b"".join(buffers))
     voltage, share, lines = np.split(found, [size, 2 * size], axis=1)
-    same = np.abs(voltage - chunk.sensed_voltage[new]) <= _SAME_VOLTAGE
+    sheet = chunk.setting.grid.sheet  # a reading at the edge of a step may fall into the next
+    same = np.abs(voltage - chunk.sensed_voltage[new]) <= _SAME_VOLTAGE + sheet.voltage_step
     same &= (
-        np.abs(share - chunk.sensed_share[new]) <= _SAME_VOLTAGE / chunk.setting.grid.sheet.droop
+        np.abs(share - chunk.sensed_share[new]) <= _SAME_VOLTAGE / sheet.droop + sheet.current_step
     )
     return np.where(same.all(axis=1, keepdims=True), nearest(lines, STEP), np.nan)

@@ -26,7 +26,9 @@ class Readings:
         groups = [] if "sample_age" in case.unrecorded.columns else case.groups["rounds"]
         self._ages = tables.Cursor(case.folder, groups, ("sample_age",), {"node": index})
         # No table says which samples were believed, so the controller's own check is run again.
-        faulted = {index[hit.node] for hit in case.hits if hit.event.do == "sensor"}
+        hits = [(index[hit.node], hit) for hit in case.hits if hit.node in index]
+        self._actuated = [(node, hit) for node, hit in hits if hit.event.attack == "actuator"]
+        faulted = {node for node, hit in hits if hit.event.do == "sensor"} | {*dict(self._actuated)}
         self._sites = commission.sites(case.settings, case.island) if faulted else []
         self._sensors = {node: Sensors(self._sites[node]) for node in faulted}
 
@@ -44,14 +46,17 @@ class Readings:
             for values in (chunk.sensed_voltage, shares)
         )
         restarts = {(one.round, one.node) for one in chunk.setting.faults.restarts}
-        swings = np.dstack(ripples(chunk))
+        swings, told = np.dstack(ripples(chunk)), chunk.followed.copy()
+        for node, hit in self._actuated:  # its controller knows only the setpoint that it gave
+            false = np.flatnonzero((chunk.rounds >= hit.start) & (chunk.rounds < hit.until))
+            told[false, node] = np.nan_to_num(chunk.setpoint[(false - 1).clip(0), node], nan=1.0)
         for node in self._sensors:
             for new, row in enumerate(rows[:, node].tolist()):
                 if (chunk.start + new, node) in restarts:
                     self._sensors[node] = Sensors(self._sites[node])
                 sensors = self._sensors[node]
                 if sampled[new, node] and chunk.first + row > sensors.round:
-                    sensors.sense(_sample(chunk, row, node, len(sensors.lines), swings[row, node]))
+                    sensors.sense(_sample(chunk, (row, node), len(sensors.lines), told, swings))
                 if doubted[new, node] and sensors.faulty:
                     voltage[new, node], share[new, node] = sensors.voltage, sensors.share
         return voltage, share
@@ -66,11 +71,10 @@ def ripples(chunk: Chunk) -> tuple[Array, Array]:
     return (high - low)[:, buses], most - least
 
 
-def _sample(chunk: Chunk, row: int, node: int, lines: int, swings: Array) -> Sample:
+def _sample(chunk: Chunk, at: tuple[int, int], lines: int, told: Array, swings: Array) -> Sample:
     voltage, share, setpoint = (
-        float(values[row, node])
-        for values in (chunk.sensed_voltage, chunk.sensed_share, chunk.followed)
+        float(values[at]) for values in (chunk.sensed_voltage, chunk.sensed_share, told)
     )
-    limited = bool(chunk.at_floor[row, node]), bool(chunk.at_ceiling[row, node])
-    round, idle = chunk.first + row, [0.0] * lines
-    return Sample(round, voltage, share, setpoint, setpoint, idle, *limited, *swings.tolist())
+    limited = bool(chunk.at_floor[at]), bool(chunk.at_ceiling[at])
+    round, idle = chunk.first + at[0], [0.0] * lines
+    return Sample(round, voltage, share, setpoint, setpoint, idle, *limited, *swings[at].tolist())

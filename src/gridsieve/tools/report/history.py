@@ -104,23 +104,22 @@ class Timelines:
         new, start = chunk.new, chunk.start
         healthy, honest = chunk.healthy[new], chunk.honest[new]
         groups = dict(zip(HEALTH, (healthy, honest & ~healthy, ~honest), strict=False))
-        voltage, size = chunk.bus_voltage[new], self._graph.size
-        self._take("voltage", start, voltage[:, :size], groups)
+        voltage = [ends[new] for ends in chunk.extremes("voltage")]
+        share, size = [ends[new] for ends in chunk.extremes("share")], self._graph.size
+        self._take("voltage", start, [ends[:, :size] for ends in voltage], groups)
         carries = chunk.setting.grid.is_converter
-        self._take("share", start, chunk.share[new], {k: v & carries for k, v in groups.items()})
-        if voltage.shape[1] > size:
-            self._take(
-                "voltage", start, voltage, {"no converter": np.arange(voltage.shape[1]) >= size}
-            )
-        self._mark("voltage", start, _beyond(voltage, *self._limits["voltage"]))
-        self._mark("share", start, honest & _beyond(chunk.share[new], *self._limits["share"]))
+        self._take("share", start, share, {k: v & carries for k, v in groups.items()})
+        self._take("voltage", start, voltage, {"no converter": np.arange(len(self._names)) >= size})
+        self._mark("voltage", start, _beyond(np.hstack(voltage), *self._limits["voltage"]))
+        outside = _beyond(np.stack(share), *self._limits["share"]).any(axis=0)
+        self._mark("share", start, honest & outside)
 
         sent = None if honest.all() else sent_values.sent(chunk)
         for quantity in ESTIMATES:
             low, high = (end[new] for end in _honest_range(chunk, quantity))
             values = getattr(chunk, quantity)[new] if sent is None else getattr(sent, quantity)
             self._honest[quantity].add(start, low, high)
-            self._take(quantity, start, values, groups)
+            self._take(quantity, start, [values, values], groups)
             self._mark(
                 quantity, start, healthy & _beyond(values, low - TOLERANCE, high + TOLERANCE)
             )
@@ -146,12 +145,12 @@ class Timelines:
         self._held.add(chunk.start, doubts)
         self._worst.add(chunk.start, graph.by_observer(np.maximum, doubts[:, graph.back], 0))
 
-    def _take(self, quantity: str, start: int, values: Array, groups: dict[str, Array]) -> None:
+    def _take(self, quantity: str, start: int, ends: list[Array], groups: dict[str, Array]) -> None:
         for health, members in groups.items():
             if members.any():
-                own = values if members.all() else np.where(members, values, np.nan)
+                own = ends if members.all() else [np.where(members, one, np.nan) for one in ends]
                 extremes = self._values[quantity].setdefault(health, Extremes(self._columns))
-                extremes.add(start, own, own)
+                extremes.add(start, *own)
 
     def _mark(self, quantity: str, start: int, outside: Array) -> None:
         anywhere = np.asarray(outside.any(axis=1, keepdims=True))

@@ -101,7 +101,7 @@ def study(
         hours=(peace.rounds - QUIET) * round_hours(peace, peace.islands[0]),
         trials=trials,
         seeds=list(fresh),
-        unsafe_anyway=harm.trace(peace).verdict.promises["safe"] == "broken",
+        unsafe_anyway=harm.sketch(peace).verdict.promises["safe"] == "broken",
         now=present,
         takeovers=_hijacks(spread(worst, [Siege(peace, node, drives) for node in converters])),
         purchases=ranked(present, bought),

@@ -30,7 +30,7 @@ class Siege(NamedTuple):
 
 def search(trials: int, siege: Siege) -> list[AttackPlan]:
     """The most harmful lies in so many trials of the attack search, the worst first."""
-    calm = harm.trace(siege.peace)
+    calm = harm.sketch(siege.peace)
     peaceful = structs.replace(trial_of(calm.verdict), margins={})
 
     def run(batch: Sequence[Scenario]) -> Iterator[Trial]:
@@ -38,8 +38,8 @@ def search(trials: int, siege: Siege) -> list[AttackPlan]:
             if scenario.events[-1].traits.drives:  # no lie, and so studied apart
                 yield peaceful
             else:
-                hit = harm.trace(scenario)
-                goal = {"harm": harm.between(scenario, calm, hit).percent}
+                hit = harm.sketch(scenario)
+                goal = {"harm": harm.percent(scenario, calm, hit)}
                 yield structs.replace(trial_of(hit.verdict), margins=goal)
 
     results = climb(siege.space(), [peaceful], trials, run, siege.turned())

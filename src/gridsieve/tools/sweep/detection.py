@@ -12,7 +12,8 @@ Array = NDArray[Any]
 CAUSES: Final = ("none", "disk", "link", "cut", "pause", "crash", "intercept", "sensor", "hijack")
 
 # Which of a run's scores are kept, by the fraction of scores above them.
-_RANKS: Final = np.union1d(np.linspace(0, 1, 101), np.geomspace(1e-7, 0.1, 49))
+_TAIL: Final = np.geomspace(1e-7, 0.1, 49)
+_RANKS: Final = np.r_[np.linspace(0, 1, 101), _TAIL, 1 - _TAIL]
 _DELAYS: Final = np.unique(np.geomspace(1, 1e9, 400).astype(np.int64)) - 1  # about 5% apart
 
 
@@ -21,6 +22,7 @@ class ScoreTail(Struct, array_like=True):
 
     values: list[float]
     counts: list[int]
+    above: list[int] = []  # and that passed it
 
     @classmethod
     def of(cls, scores: Array) -> "ScoreTail":
@@ -28,10 +30,16 @@ class ScoreTail(Struct, array_like=True):
             return cls([], [])
         ordered = np.sort(scores)
         values = np.unique(ordered[((1 - _RANKS) * (len(ordered) - 1)).round().astype(int)])
-        return cls(values.tolist(), (len(ordered) - np.searchsorted(ordered, values)).tolist())
+        counts, above = (
+            len(ordered) - ordered.searchsorted(values, side) for side in ("left", "right")
+        )
+        return cls(values.tolist(), counts.tolist(), above.tolist())
 
     def reached(self, thresholds: Array) -> Array:
-        return np.append(self.counts, 0)[np.searchsorted(self.values, thresholds)]
+        """Of the samples between two kept scores, half count."""
+        at = np.searchsorted(self.values, thresholds)
+        least, most = np.append(self.counts, 0)[at], np.append(self.counts[:1] or 0, self.above)[at]
+        return np.where(np.isin(thresholds, self.values), least, (least + most) // 2)
 
 
 class Climb(Struct, array_like=True):

@@ -132,9 +132,10 @@ def _finish(
     roc, confusion = tables.roc(plan, outcomes), tables.confusion(plan, outcomes)
     for name, one in {"sweep": table, "means": means, "roc": roc, "confusion": confusion}.items():
         tables.save(one, folder / name)
-    drawn = figures.build(figures.Arrangement(means, list(plan.vary), plan.name), roc, confusion)
+    arranged = figures.Arrangement(means, list(plan.vary), plan.name)
+    drawn = figures.build(arranged, roc, confusion)
     stale = (folder / "figures").exists()  # of an earlier attempt, with fewer runs
-    files = figures.save(drawn, folder / "figures", plan.name) if draw or stale else []
+    files = figures.save(drawn, folder / "figures", arranged) if draw or stale else []
     return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 

@@ -83,6 +83,19 @@ class Arrangement:
         ]
         return ", ".join(words) or self.name
 
+    def notes(self) -> Iterator[str]:
+        """What the figures do not show."""
+        for row in (row for row in self.means if row["held"] < row["runs"]):
+            yield (
+                f"{self.label(row)}: of {counted(row['runs'], 'run')}, {row['broken']} broke a "
+                f"promise, and {row['inconclusive']} gave no verdict and no figures."
+            )
+        if len(self.drawn) < len(self.means):
+            yield (
+                f"Only {len(self.drawn)} of the {len(self.means)} combinations have curves and "
+                "matrices here. The tables have all."
+            )
+
     def parts(self, roc: pa.Table) -> Iterator[tuple["Arrangement", pa.Table]]:
         """If several keys give more lines than colors: the sweep at each value of the last key."""
         if self.along or len(self._keys) < 2 or len(self.means) <= len(PALETTE):
@@ -132,12 +145,18 @@ def build(layout: Arrangement, roc: pa.Table, confusion: pa.Table) -> dict[str, 
     return {name: Figure(styled(spec)) for name, spec in specs.items()}
 
 
-def save(figures: dict[str, Figure], folder: Path, title: str) -> list[Path]:
+def save(figures: dict[str, Figure], folder: Path, sweep: Arrangement) -> list[Path]:
     """Write a page with all of them and, where vl-convert is installed, each in every format."""
     folder.mkdir(exist_ok=True)
     alone = {panel.file for panel in PANELS}  # the overview has these
     packed = {name: pages.pack(one.spec) for name, one in figures.items() if name not in alone}
-    page = pages.render("charts/gallery.html", title=title, subtitle="Sweep", figures=packed)
+    page = pages.render(
+        "charts/gallery.html",
+        title=sweep.name,
+        subtitle="Sweep",
+        figures=packed,
+        notes=list(sweep.notes()),
+    )
     (folder / PAGE).write_bytes(page)
     files = [
         figure.save(folder / f"{name}.{format}")

@@ -81,6 +81,7 @@ def measure(run: Run) -> Detection:
             if hit.do != "intercept" or name in dict(events[hit.event].links)  # as the sender
         ]
         attacks = list(_attacks(hits, events, nodes, _delivered(run, island, nodes)))
+        attacks.sort(key=lambda attack: (attack.node, attack.first))
         _add_island(found, samples, setting, hits, attacks, _scores(scored[island], nodes))
     found.scores = {name: own.score() for name, own in samples.items()}
     return found
@@ -188,7 +189,15 @@ def _add_island(
             clean = innocent[row, subject] & ~tapped[row, graph.edge[observer, subject]]
             own.negative.append(value[valid & clean & ~attacked])
             own.positive.append(value[attacked])
-    found.delays += delays
+    caught: set[tuple[int, int]] = set()
+    for attack, delay in zip(attacks, delays, strict=True):
+        if delay == 0 and (attack.node, attack.victim) in caught:  # the earlier mark still stands
+            for own in samples.values():
+                own.liars.pop(attack.name, None)
+            continue
+        found.delays.append(delay)
+        if delay is not None:
+            caught.add((attack.node, attack.victim))
     found.checksum = hex(zlib.crc32(f"{found.checksum}{sums}".encode()))
     for word, verdicts in zip(CAUSES, worst, strict=True):
         if counts := Counter(VERDICT_NAMES[bit] for bit in verdicts.tolist() if bit):

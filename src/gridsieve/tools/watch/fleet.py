@@ -18,7 +18,6 @@ from gridsieve.tools.watch.cells import CellView
 from gridsieve.tools.watch.island import IslandView, Item
 
 _MOST_ITEMS: Final = 80
-_MOST_BROKEN: Final = 8
 
 
 class FleetView:
@@ -83,7 +82,7 @@ class FleetView:
             "round_ms": scenario.round_ms,
             "cells": [cell.caption() for cell in self._cells if cell.islands],
             "tiles": tiles,
-            "items": [*self._broken.values()][:_MOST_BROKEN] + self._items[::-1],
+            "items": [*self._broken.values(), *self._items[::-1]],
             "island": self._named.get(shown, self._islands[0]).view(drawn),
         }
 

@@ -127,7 +127,7 @@ class IslandView:
                 self._doubts[observer, subject] = verdict, at, reason
                 if verdict == "trusted":
                     del self._doubts[observer, subject]
-                self._review(subject, at, reason)
+                self._review(subject, at, (verdict, reason))
         self._hijacked, self._down = now
         changed = counted_before ^ (self._hijacked | self._down)
         around = {subject for observer in changed for subject in self._neighbors[observer]}
@@ -295,13 +295,15 @@ class IslandView:
         verdicts = (self._verdict(observer, subject) for observer in self._neighbors[subject])
         return [verdict for verdict in verdicts if verdict != ring.UNKNOWN]
 
-    def _review(self, subject: int, round: int, reason: str | None = None) -> None:
-        """Follow the worst that the subject's honest neighbors hold of it."""
+    def _review(self, subject: int, round: int, news: tuple[str, str] = ("", "")) -> None:
+        """Follow the worst that its honest neighbors hold of it. News is a mark and its reason."""
         held = self._held(subject)
         verdict = max(held, key=VERDICTS.__getitem__, default="trusted")
         if VERDICTS[verdict] > VERDICTS["stale"] and subject in self._hijacked:
             self._noticed[subject] = round
         name, span = self._names[subject], self._worst.get(subject)
+        if span and span["verdict"] == "hijacked" and not held:
+            return  # no neighbor is known to have lifted it
         if verdict != (span["verdict"] if span else "trusted"):
             if span:
                 self._worst.pop(subject)["until"] = round
@@ -315,8 +317,8 @@ class IslandView:
                 self._spans.append(self._worst[subject])
             if span and span["verdict"] == "hijacked":
                 self._feed.append(Item(round, "trusted", name, "no longer isolated"))
-            if VERDICTS[verdict] > VERDICTS["stale"] and reason is not None:
-                self._alarm(subject, Item(round, verdict, name, ""), reason)
+            if VERDICTS[verdict] > VERDICTS["stale"] and news[0] == verdict:
+                self._alarm(subject, Item(round, verdict, name, ""), news[1])
         alarm = self._told.get(subject)
         if alarm and alarm.item.kind == verdict and held.count(verdict) > alarm.observers:
             alarm.observers = held.count(verdict)

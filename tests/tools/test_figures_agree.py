@@ -1,0 +1,150 @@
+"""Each tool's figures are the verdict's, or what the manual defines on the raw rows."""
+
+import resource
+
+import numpy as np
+import pandas as pd
+import pytest
+from msgspec.structs import replace
+from scipy.stats import mannwhitneyu
+
+import gridsieve
+from gridsieve.records.rounding import STEP
+from gridsieve.tools.archive import Archive
+from gridsieve.tools.export import export
+from gridsieve.tools.report.history import Timelines
+from gridsieve.tools.study import harm
+from gridsieve.tools.sweep import curves
+from gridsieve.tools.sweep.detection import Detection, Score, ScoreTail
+from gridsieve.tools.sweep.labelling import measure
+
+
+def site(*events, rounds=500, island={}, **more):  # noqa: B006
+    grid = {"name": "a", "controllers": 6, "degree": [3, 4]} | island
+    return gridsieve.build({"rounds": rounds, "island": [grid], "event": list(events), **more})
+
+
+def run(scenario):
+    return gridsieve.run(scenario, engine="virtual", workers=1, report=False)
+
+
+def hijack(attack, at=250, **more):
+    return {"at": at, "do": "hijack", "nodes": ["a/2"], "attack": attack, **more}
+
+
+def test_every_tool_gives_the_verdicts_extremes_and_time_outside():
+    steps = [
+        {"at": at, "do": "load", "nodes": ["a/1"], "scale": 4.0 if at % 8 else 0.25}
+        for at in range(300, 900, 4)
+    ]
+    keys = {"island": {"dynamics": True}, "limits": {"voltage": [0.99, 1.01]}}
+    stepped, calm = site(*steps, rounds=1000, **keys), site(rounds=999, **keys)
+    done, peace = run(stepped), run(calm)
+    judged, unsafe_s = done.verdict.harm, done.verdict.harm.unsafe_rounds / 100
+    assert done.verdict.unlisted_incidents and not peace.verdict.harm.unsafe_rounds
+    peaks = [
+        one.frame("peaks").set_index(["round", "bus"]).filter(like="voltage")
+        for one in (done, peace)
+    ]
+    volts = (peaks[0] - peaks[1]).abs().max().max() * calm.islands[0].volts
+
+    compared = gridsieve.compare(done, peace, workers=1)
+    assert (compared.added_unsafe_s, abs(compared.voltage.real)) == pytest.approx((unsafe_s, volts))
+    studied = harm.between(stepped, harm.trace(replace(calm, rounds=1000)), harm.trace(stepped))
+    assert (studied.seconds_outside, max(studied.volts.values())) == pytest.approx(
+        (unsafe_s, volts)
+    )
+    archive = Archive(done.folder)
+    low, high = Timelines(*archive.cases([]), archive.island("a")).domains()["voltage"]
+    assert low <= judged.voltage_min and judged.voltage_max <= high
+
+
+def test_a_studys_figures_are_as_defined():
+    attacked = site(hijack("drive", at=20, options={"setpoint": 1.0}))
+    one = harm.between(attacked, harm.trace(site()), harm.trace(attacked))
+    hit, calm = (run(each).frame("plant").query("round >= 200") for each in (attacked, site()))
+    per_unit = (hit.share * hit.voltage - calm.share * calm.voltage).to_numpy().reshape(-1, 6)
+    kwh = per_unit.sum(axis=0) * attacked.islands[0].base_kw * 0.01 / 3600
+    assert list(one.kwh_by_converter.values()) == pytest.approx(kwh, rel=1e-3)
+    assert one.kwh == pytest.approx(np.abs(kwh).sum() / 2, rel=1e-3)
+    worse = replace(one, volts=dict.fromkeys(one.volts, 99.0), amperes_over=7.0)
+    both = harm.mean([one, worse])
+    assert (both.volts, both.amperes_over) == (worse.volts, 7.0)
+
+
+def test_a_mark_that_stands_is_no_new_catch():
+    steady, bursts = (
+        measure(run(site(hijack("constant", share=0.0, period=50, duty=duty)))) for duty in (1, 0.5)
+    )
+    assert bursts.delays == steady.delays != [0]
+
+
+@pytest.mark.parametrize("decimals", [0, 9])
+def test_auc_is_the_mann_whitney_statistic(decimals):
+    draw = np.random.default_rng(1)
+    positive, negative = draw.normal(0, 1, (2, 10, 3000)).round(decimals)
+    positive[:, 6:] += 10  # the first few rounds of each attack go unnoticed
+    runs = [
+        Detection(scores={"s": Score(ScoreTail.of(one), ScoreTail.of(other), [])})
+        for one, other in zip(positive, negative, strict=True)
+    ]
+    exact = mannwhitneyu(positive.ravel(), negative.ravel()).statistic / positive.size**2
+    assert 1 - list(curves.roc(runs))[-1]["auc"] == pytest.approx(1 - exact, rel=0.1)
+
+
+def test_check_gives_no_all_clear_that_its_run_denies(shell):
+    names = "abcd"
+    buses = [{"name": name, "rating_kw": 33.3, "load_kw": 23} for name in names]
+    buses[0] |= {"capacity_kwh": 0.005}
+    pairs = [[one, other] for one in names for other in names if one < other]
+    lines = [{"from": one, "to": other, "ohm": 0.03} for one, other in pairs]
+    island = {"name": "s", "buses": buses, "lines": lines, "links": pairs}
+    gridsieve.save(gridsieve.build({"rounds": 600, "island": [island]}), shell.folder / "s.toml")
+    said = shell("check", "s.toml").stdout
+    assert "Outside an assumption" in said and "stays inside" not in said
+
+
+def test_an_asked_share_is_no_lie(shell):
+    limit = {"at": 0, "do": "limit", "nodes": ["a/2"], "max_kw": 1}
+    said = shell(
+        "explain", (done := run(site(limit, hijack("spoof", voltage=0.05)))).folder, "a/2"
+    ).stdout
+    assert done.verdict.liars and "to read voltage" in said and "to read share" not in said
+
+
+def test_the_data_set_has_no_needless_nulls(tmp_path):
+    false = {
+        "at": 250,
+        "do": "false_data",
+        "nodes": ["a/2"],
+        "channel": "actuator",
+        "voltage": 0.05,
+    }
+    done = run(site(false, sensors={"resolution_v": 0.1, "resolution_a": 0.05}))
+    export(done.folder, tmp_path)
+    doubting = pd.read_parquet(tmp_path / "labelled.parquet").query("status == 'sensor_fault'")
+    assert len(doubting) and doubting.sent_sensed_voltage.notna().all()
+    assert pd.read_parquet(tmp_path / "readings.parquet").current_pu.notna().all()
+
+
+def test_an_intercepted_value_is_rounded_like_any_other(tmp_path):
+    changes = {"event.1.channel": "link", "event.1.at": 40}
+    done = run(gridsieve.load("four-bus", rounds=80, overrides=changes))
+    export(done.folder, tmp_path)
+    rows = pd.read_parquet(tmp_path / "carried.parquet").query("intercepted")
+    assert len(rows) and not (rows[["est_voltage", "est_share"]] % STEP).any(axis=None)
+
+
+def test_a_sweep_ends_well_under_a_limit_on_addresses(shell):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_AS, (16 << 30, 16 << 30))
+
+    words = "sweep", "small.toml", "--seeds", 1, "--out", "s"
+    with shell.start(*words, preexec_fn=limit) as command:
+        said = command.communicate()
+    assert command.returncode == 0 and (shell.folder / "s/figures/index.html").exists(), said
+
+
+def test_a_sweeps_page_says_what_its_figures_leave_out(shell):
+    shell("sweep", "small.toml", "--seeds", 2, "--policy", "average", "--out", "s", expect=1)
+    assert "of 2 runs, 2 broke a promise" in (shell.folder / "s/figures/index.html").read_text()
