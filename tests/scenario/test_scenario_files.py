@@ -8,8 +8,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+import gridsieve
 from gridsieve import scenario
 from gridsieve.errors import InputError
+from gridsieve.scenario import read_resolved
 
 ISLANDS = """
 [[island]]
@@ -316,3 +318,10 @@ def test_a_name_that_the_locale_cannot_give_a_folder_is_refused_before_the_run(t
     done = subprocess.run(command, cwd=tmp_path, env=os.environ | ascii_only, capture_output=True)
     assert (done.returncode, b"PYTHONUTF8=1" in done.stderr) == (2, True)
     assert not (tmp_path / "run").exists()
+
+
+def test_a_loaded_scenario_follows_an_override_of_dynamics(tmp_path):
+    tables = {"converters": {"dynamics": True}, "island": [{"controllers": 4}]}
+    gridsieve.save(built := gridsieve.build(tables), file := tmp_path / "s.toml")
+    assert read_resolved(file) == built and built.islands[0].dynamics
+    assert not gridsieve.load(file, overrides={"converters.dynamics": False}).islands[0].dynamics

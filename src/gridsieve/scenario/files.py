@@ -123,7 +123,7 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             island[key] = [{"name": one["name"]} | one for one in island[key]]
         if not island["meters"]:
             del island["meters"]
-        if not (island["dynamics"] or scenario.converters.dynamics):
+        if island["dynamics"] == scenario.converters.dynamics:  # so it follows an override
             del island["dynamics"]
         if island["policy"] is None:
             del island["policy"], island["options"]
