@@ -4,6 +4,8 @@ Found by a model that tested 8f5c3ec1. `sent_sensed_*` was null under an attack 
 
 **Cause.** The controller's check was repeated only for nodes with a `sensor` event. The repeated plant had to give the very same step.
 
-**Fix.** The check is repeated for actuators too, with the setpoint that the controller gave. An intercept's error is rounded like all values. A repeated reading may be one step off.
+**Fix.** The check is repeated for actuators too, with the setpoint that the controller gave. A repeated reading may be one step off.
 
 **Test.** tests/tools/test_figures_agree.py, `test_the_data_set_has_no_needless_nulls`.
+
+**Open.** Rounding an intercepted value again put it up to 0.0000027 from what the receiver got, where 0.000002 is promised, and was undone. The run would have to record that value. `test_an_intercepted_value_is_rounded_like_any_other` is an expected failure.

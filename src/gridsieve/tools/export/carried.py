@@ -10,7 +10,6 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Cursor
 from gridsieve.judge.terms import Array
-from gridsieve.records.rounding import STEP, nearest
 from gridsieve.runfolder import tables
 from gridsieve.scenario.waveform import Waveform
 from gridsieve.tools.archive import IslandArchive, SentValues
@@ -77,6 +76,4 @@ def _intercept(chunk: Chunk, values: list[Array]) -> Array:
                 intercepted[cell] = True
                 for column, size in zip(values, (event.voltage, event.share), strict=True):
                     column[cell] += error(round, size, float(column[cell]))
-    for column in values:  # as all recorded values are, or the digits would tell these apart
-        column[intercepted] = nearest(column[intercepted], STEP)
     return intercepted
