@@ -10,6 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gridsieve.control.commits import Commits
+from gridsieve.engine.node.drive import Drive
 from gridsieve.errors import InputError
 from gridsieve.records import store
 from gridsieve.records.files import MemoryFile, RealFile
@@ -305,3 +306,20 @@ def test_a_kill_while_retired_notices_move_loses_none(budget):
     _, found, damaged = store.parse(file.read())
     assert (sorted(found), damaged) == (sorted([*made, b"new", b"newer"]), False)
     assert {page.round for page in store.records(file.read()) if page.page >= 4096} == {7}
+
+
+@pytest.mark.parametrize("burst", [300, 2400])
+@pytest.mark.parametrize("synced", [True, False])
+def test_a_commit_that_needs_more_than_the_spare_pages_makes_room_first(burst, synced):
+    old, new = ([b"%d of %d" % (one, count) for one in range(count)] for count in (3800, burst))
+    drive = Drive.simulated()
+    opened = drive.mount()
+    opened.write(1, 1.0, old)
+    drive.sync(opened)
+    opened.write(2, 1.1, new, old[1000:])
+    if synced:
+        drive.sync(opened)
+    drive.crash("unsynced", 0)
+    setpoint, found, damaged = store.parse(drive.file.read())
+    assert (setpoint, set(found)) == ((1.1, {*old, *new}) if synced else (1.0, set(old)))
+    assert not damaged and set(found) - set(drive.mount().found.notices) <= set(old[1000:])

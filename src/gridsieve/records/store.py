@@ -147,7 +147,7 @@ class _Survey:
         kept = {record.page: record for parts in [slots, *notices] for record in parts}
         working = [parts for parts in notices if parts[0].page < WORKING_PAGES]
 
-        self.newest = max(slots, key=lambda record: record.sequence, default=None)
+        self.newest = max(slots, key=_recency, default=None)
         self.sequence = max((record.sequence for record in found.values()), default=0)
         self.end = max([_SLOTS, *(parts[-1].page + 1 for parts in working)])
         self.archive_end = max(WORKING_PAGES, max(kept, default=0) + 1)
@@ -169,6 +169,11 @@ class _Survey:
             notices=list(dict.fromkeys(map(_joined, notices))),
             damaged=bool(self.litter) or len(image) % PAGE != 0 or len(working) < count,
         )
+
+
+def _recency(slot: StoredPage) -> tuple[int, int]:
+    """A commit that is repeated to make room has fewer notices the second time."""
+    return slot.sequence, -_SETPOINT.unpack(slot.payload)[1]
 
 
 def _whole_page(record: StoredPage) -> bytes:
@@ -241,15 +246,25 @@ class Store:
 
         A ``retired`` notice no longer counts. It moves when its room is needed.
         """
+        for notice in retired:
+            if notice in self._held or notice in notices:
+                self._retired[notice] = None
+        while evicted := self._evictions(len(notices)):
+            # The last commit once more, without these: its sync frees their pages for this one.
+            self._stage(self._setpoint, [], evicted)
+            self.sync()
         self.sequence, self.round = self.sequence + 1, round
         if math.isnan(setpoint):
             setpoint = self._setpoint
+        self._stage(setpoint, notices, self._evictions(_SPARE))
+
+    def _stage(self, setpoint: float, notices: list[bytes], evicted: list[bytes]) -> None:
+        round = self.round
         fresh: Placed = {}
-        if notices or len(retired) or self._stale:  # most commits are of a setpoint alone
-            fresh = self._write_notices(round, notices, retired)
+        if notices or self._stale:  # most commits are of a setpoint alone
+            fresh = self._write_notices(round, notices)
         else:
             self._prepare(1)
-        evicted = self._evictions()
         if evicted:
             self._archive(evicted)
         payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
@@ -258,10 +273,7 @@ class Store:
         )
         self._staged = setpoint, fresh, evicted
 
-    def _write_notices(self, round: int, notices: list[bytes], retired: Sequence[bytes]) -> Placed:
-        for notice in retired:
-            if notice in self._held or notice in notices:
-                self._retired[notice] = None
+    def _write_notices(self, round: int, notices: list[bytes]) -> Placed:
         new = [notice for notice in dict.fromkeys(notices) if notice not in self._held]
         fresh = self._place(round, new)
         pages = dict.fromkeys(self._stale, _BLANK)
@@ -316,9 +328,9 @@ class Store:
             ]
         return placed
 
-    def _evictions(self) -> list[bytes]:
+    def _evictions(self, wanted_pages: int) -> list[bytes]:
         """The retired notices to move. Their pages are reused once a sync has said so."""
-        if WORKING_PAGES - self._end + len(self._free) >= _SPARE:
+        if WORKING_PAGES - self._end + len(self._free) >= wanted_pages:
             return []
         return list(islice((notice for notice in self._retired if notice in self._held), _SPARE))
 
