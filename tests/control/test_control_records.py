@@ -411,6 +411,20 @@ def test_so_does_one_that_has_isolated_more_than_f(wait):
     assert all(rig.run(10)["c"].controller.isolation.isolated[:2])
 
 
+@pytest.mark.parametrize("wait", range(3))
+def test_so_does_one_that_took_the_slander_before_it_met_its_keeper_again(wait):
+    """Its list then has seven pages, and the keeper must not wait for the right one."""
+    rig, slander = slandering()
+    rig.lie("ef", false_share)
+    rig.run(2).mend()
+    rig.run(10).start("f", Disk())
+    for signed in slander:
+        rig["f"].controller.isolation.hear(signed)
+    rig.cut("ef fg")
+    rig.run(3 + wait).delays.pop("fg")
+    assert rig.run(3)["f"].controller.isolation.isolated[4]
+
+
 def test_datagrams_without_the_links_key_cost_one_signature_check_a_round():
     rig = Rig(3).settle()
     for round in range(100):
