@@ -1,7 +1,8 @@
 """On (f + 1)-robust links, `range` holds however many nodes lie, and is judged throughout."""
 
 from functools import cache
-from itertools import combinations
+from itertools import combinations, pairwise
+from string import ascii_lowercase, ascii_uppercase
 
 import pytest
 from test_attack_protocol import hijack, island
@@ -75,6 +76,24 @@ def test_liars_that_hide_a_sag_draw_no_estimate_toward_nominal(tmp_path):
         hijack("LMNOP", 120, "byzantine", first={"voltage": 0.03}),
     ]
     in_range_throughout(island(*SPOKES, events, 500), tmp_path)
+
+
+def test_nor_do_they_if_the_healthy_lie_along_a_path_too_slow_for_their_readings(tmp_path):
+    """The liars are a majority, and their hub is every healthy node's only other neighbor."""
+    path, gang = ascii_lowercase, ascii_uppercase + "01"
+    slow = list(pairwise(path))
+    links = [*slow, "ac", "Aa", "Ab", *("B" + node for node in path[2:])]
+    links += [*pairwise(gang), *zip(gang, gang[2:], strict=False)]
+    names = [[f"i/{end}" for end in link] for link in slow]
+    events = [
+        {"at": 0, "do": "disk", "nodes": path + gang, "fault": "full"},
+        {"at": 110, "do": "load", "nodes": path + gang, "scale": 1.5},
+        hijack(gang, 100, "byzantine", first={"voltage": 0.03, "relay": "high"}),
+    ]
+    case = island(path + gang, " ".join(map("".join, links)), events, 500)
+    tables = scenario.to_dict(case)
+    tables["event"].append({"at": 0, "do": "link", "delay_ms": 50, "links": names})
+    in_range_throughout(scenario.from_dict(tables), tmp_path)
 
 
 @pytest.mark.parametrize("at", range(300, 380, 10))

@@ -4,6 +4,8 @@ The way to a far member of a piece leads through nearer ones. So only so much of
 can be missing from the board, whatever keeps the others' readings away.
 """
 
+from typing import Final
+
 from librt.vecs import vec
 from mypy_extensions import i64
 
@@ -15,6 +17,8 @@ from gridsieve.control.params import (
     UNLUCKY_ROUNDS,
 )
 from gridsieve.control.readings.entry import Entry
+
+_NOT_MISSING: Final = 1 << 30  # more links than any island has
 
 
 def fewest_healthy(entries: list[Entry], round: i64, woke_at: i64) -> i64:
@@ -30,9 +34,7 @@ def fewest_healthy(entries: list[Entry], round: i64, woke_at: i64) -> i64:
     for entry in entries:
         if entry.is_heard():
             slowest = max(slowest, entry.delay)
-        elif not (entry.left_out or entry.two_faced):
-            overdue = round - max(entry.date + HEARTBEAT_ROUNDS, woke_at)
-            missing[min(_fewest_links(overdue, entry.delay), majority)] += 1
+        missing[min(_fewest_links(entry, round, woke_at), majority)] += 1
     healthy: i64 = 0
     unplaced: i64 = 0
     furthest = (slowest + FLOOD_ROUNDS) // LINK_ROUNDS
@@ -47,7 +49,18 @@ def fewest_healthy(entries: list[Entry], round: i64, woke_at: i64) -> i64:
     return healthy
 
 
-def _fewest_links(overdue: i64, last_delay: i64) -> i64:
+def nearest_missing(entries: list[Entry], round: i64, woke_at: i64) -> i64:
+    """The fewest links to a missing member of this node's piece. As many are then on the board."""
+    nearest: i64 = _NOT_MISSING
+    for entry in entries:
+        nearest = min(nearest, _fewest_links(entry, round, woke_at))
+    return nearest
+
+
+def _fewest_links(entry: Entry, round: i64, woke_at: i64) -> i64:
     """A reading that takes longer than its life is dropped, so a longer silence says no more."""
-    rounds = min(max(overdue, last_delay), READING_LIFE_ROUNDS)
+    if entry.live or entry.left_out or entry.two_faced:
+        return _NOT_MISSING
+    overdue = round - max(entry.date + HEARTBEAT_ROUNDS, woke_at)
+    rounds = min(max(overdue, entry.delay), READING_LIFE_ROUNDS)
     return max((rounds - UNLUCKY_ROUNDS) // LINK_ROUNDS, 1)
