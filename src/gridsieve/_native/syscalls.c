@@ -55,7 +55,8 @@ static PyObject *drops(PyObject *module, PyObject *socket) {
     uint32_t counts[MEMINFO_DROPS + 1] = {0};
     int descriptor = PyLong_AsLong(socket);
     if (descriptor < 0 && PyErr_Occurred()) return NULL;
-    getsockopt(descriptor, SOL_SOCKET, MEMINFO, counts, &(socklen_t){sizeof counts});
+    if (getsockopt(descriptor, SOL_SOCKET, MEMINFO, counts, &(socklen_t){sizeof counts}) < 0)
+        return PyLong_FromLong(-1); /* this kernel does not tell */
     return PyLong_FromUnsignedLong(counts[MEMINFO_DROPS]);
 }
 

@@ -11,4 +11,4 @@ def take_sigcont() -> bool:
     """Whether that signal was pending, which it then no longer is."""
 
 def drops(socket: int, /) -> int:
-    """How many datagrams it has had no room for; 0 where the kernel does not say."""
+    """How many datagrams it has had no room for; -1 where the kernel does not say."""

@@ -175,7 +175,7 @@ class ControllerLoop:
             if not clock.waits:
                 self._lag.note(skipped + i64(waited))
             node.set_stride(i64(1) if clock.waits else stride_for(float(skipped) + waited))
-            if skipped and self._dropped() != drops:
+            if skipped and (drops < 0 or self._dropped() != drops):  # under 0: not known
                 drops, until = self._dropped(), round + skipped + 1
                 self._observer.tell(FullSocket(round, until, self._name))
             round += skipped
