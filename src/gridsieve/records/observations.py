@@ -244,6 +244,7 @@ class Mishap(Seen, frozen=True):
     node: str | None = None
     peer: int | None = None  # a host
     planned: bool = False  # it is an event of the scenario, and its kind is the event's ``do``
+    ordinal: int = 0  # how many planned ones before it are the same in all of the above
 
 
 class Contact(Seen, frozen=True):

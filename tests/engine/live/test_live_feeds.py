@@ -20,6 +20,7 @@ from gridsieve.cli import terminal
 from gridsieve.cli.feeds import Feeds
 from gridsieve.engine.live.bulletin import Bulletin
 from gridsieve.records.observations import Broken, MissedBeats, SlowSync
+from gridsieve.tools.feeds.metrics import Metrics
 
 
 def lines(path, kind=None, /, **equal):
@@ -144,3 +145,24 @@ def test_a_host_that_rejoins_tells_of_no_fault_that_it_was_away_for():
     bulletin = Bulletin(scenarios.loads(scenario(100, missed, lasting)), 0, [0], {here})
     told = [(one.kind, one.node) for one in bulletin.due(70, first=50)]
     assert told == [("crash", elsewhere), ("pause", here)]
+
+
+def test_two_faults_that_look_alike_are_both_fed_and_a_rejoin_repeats_neither(tmp_path):
+    fault = {"at": 5, "do": "sensor", "nodes": ["isle-0/1"], "fault": "bias", "size": 0.1}
+    both = scenarios.loads(
+        scenario(20, fault | {"sensor": "voltage"}, fault | {"sensor": "current"})
+    )
+    with closing(Feeds(both, tmp_path / "out", 1, False)) as feeds:
+        feeds.write_to(tmp_path / "feed")
+        for _ in range(2):
+            feeds.tell(list(Bulletin(both, 0, [0]).due(20)))
+    assert len(lines(tmp_path / "feed", "fault")) == 2
+
+
+def test_each_counter_is_served_as_0_before_its_first_increase():
+    with closing(Metrics("127.0.0.1", 0)) as metrics:
+        metrics.expect(["isle"], 1)
+        run = SimpleNamespace(says=str, text=f"http://127.0.0.1:{metrics.port}/metrics")
+        assert metric(run, "mark_changes_total", island="isle", mark="faulty") == 0
+        assert metric(run, "faults_total", kind="crash", planned="true") == 0
+        assert metric(run, "faults_total", kind="restart", planned="false") == 0

@@ -2,6 +2,7 @@
 
 import re
 from bisect import insort
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from typing import Any, Final
 
@@ -9,6 +10,7 @@ import msgspec
 
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import Marked, Mishap, Observation
+from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
@@ -22,6 +24,8 @@ _KINDS: Final[dict[type[Observation], tuple[str, int]]] = {
     seen.MonitorGap: ("frozen", TIMELY_ROUNDS + 1),
     seen.MissedBeats: ("silence", TIMELY_ROUNDS + 1),
 }
+OBSERVED_KINDS: Final = [*(kind for kind, _ in _KINDS.values()), "restart"]
+PLANNED_KINDS: Final = [do for do in KINDS if do not in ("load", "limit", "reinstate")]
 
 
 class Bulletin:
@@ -36,17 +40,21 @@ class Bulletin:
         self._host = host
         self._own = {scenario.islands[number].name for number in islands}
         self._planned: list[tuple[Mishap, int | None]] = []  # the next is the last
+        self._alike: Counter[Mishap] = Counter()
         self._spans: dict[tuple[object, ...], tuple[int, int]] = {}  # the latest, by what and whom
         self.plan(scenario.events[::-1])
 
     def plan(self, events: Iterable[Event]) -> None:
         for event in events:
-            if event.do not in ("load", "limit", "reinstate"):
+            if event.do in PLANNED_KINDS:
                 for node in dict.fromkeys(event.named):
                     if node.partition("/")[0] in self._own:
                         mishap = Mishap(event.at, self._host, event.do, node, planned=True)
                         is_here = event.kind.target == "plant" or node in self._nodes
                         missed_at = event.until if is_here else None
+                        ordinal = self._alike[mishap]
+                        self._alike[mishap] += 1
+                        mishap = msgspec.structs.replace(mishap, ordinal=ordinal)
                         insort(self._planned, (mishap, missed_at), key=lambda one: -one[0].round)
 
     def due(self, rounds: int, first: int = 0) -> Iterator[Mishap]:

@@ -2,6 +2,8 @@
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, start_http_server
 
+from gridsieve.control.neighbor import FAULTY, HIJACKED, STALE, SUSPECT, TRUSTED
+from gridsieve.engine.live.bulletin import OBSERVED_KINDS, PLANNED_KINDS
 from gridsieve.tools.feeds.lines import Line
 
 
@@ -33,6 +35,12 @@ class Metrics:
         """Prometheus sees no increase in a counter that first appears above 0."""
         for island in islands:
             self._isolations.labels(island)
+            for mark in (TRUSTED, STALE, SUSPECT, FAULTY, HIJACKED):
+                self._changes.labels(island, mark)
+                self._marks.labels(island, mark)
+        for planned, kinds in ("true", PLANNED_KINDS), ("false", OBSERVED_KINDS):
+            for kind in kinds:
+                self._faults.labels(kind, planned)
         for host in range(hosts):
             self._hosts.labels(host).set(1)
 
