@@ -10,6 +10,7 @@ from xml.etree import ElementTree
 
 import pytest
 from firmware_rigs import eventually
+from machine_share import free_port
 from processes import logged_rounds
 
 RUN = "run", "small.toml", "--out", "out", "--no-report", "--junit", "ci/junit.xml"
@@ -231,3 +232,33 @@ def test_a_run_that_is_stopped_before_its_restart_passes_no_gate(shell):
         process.communicate()
     assert process.returncode == 4
     assert "every event is run" in cases(shell, "failure")
+
+
+@pytest.mark.parametrize(("rounds", "dropped"), [(280, 2), (340, 1), (400, 0)])
+def test_a_shortened_gate_needs_every_burst(shell, rounds, dropped):
+    expecting(shell, 'held = ["range"]')
+    cuts = 'event=[{at=250,period=60,duty=0.1,do="cut",nodes=["isle/0"]}]'
+    said = shell(*VIRTUAL, "--set", cuts, "--rounds", rounds, expect=4 if dropped else 0).stdout
+    assert (f"found: {dropped} dropped" in said) == bool(dropped)
+
+
+def test_a_bound_that_thinning_left_open_is_inconclusive_everywhere(shell):
+    expecting(shell, "at_most.harm.voltage_max = 2")
+    thin = "--set", "event=[]", "--rounds", 9000, "--disk-budget", 0.0003, "--report"
+    assert "gate is inconclusive" in shell(*VIRTUAL, *thin, expect=3).stdout
+    assert (cases(shell, "failure"), cases(shell, "error")) == ([], ["the run gives a verdict"])
+    assert cases(shell, "skipped") == ["harm.voltage_max is at most 2"]
+    assert "Not settled: expected harm" in (shell.folder / "out/report.html").read_text()
+
+
+@pytest.mark.serial
+def test_only_the_host_with_the_verdict_writes_the_outcome(shell, monkeypatch):
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "shared by these two hosts")
+    expecting(shell, 'held = ["caught"]')
+    words = *RUN, "--rounds", 30, "--hosts", "127.0.0.1,127.0.0.2", "--port", free_port()
+    with shell.start(*words, "--host-index", 1) as guest:
+        shell(*words, "--host-index", 0, "--feed", "feed", expect=4)
+        guest.communicate()
+    shell(*words, "--host-index", 1, "--no-such-option", expect=2)
+    assert cases(shell, "failure") == ["caught is held", "every event is run"]
+    assert json.loads((shell.folder / "feed").read_text().splitlines()[-1])["gate"] == "failed"

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 _NOT_IN_XML = re.compile("[^\t\n\x20-\ud7ff\ue000-\ufffd\U00010000-\U0010ffff]")
 _TAGS = {"broken": "failure", "inconclusive": "skipped", "not_exercised": "skipped"}
+_TAGS_OF_EXPECTATIONS = {True: "", False: "failure", None: "skipped"}
 
 
 class JunitCase(NamedTuple):
@@ -42,19 +43,24 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     def reporting(junit: Path | None, **options: Any) -> Answer:
         if junit is None:
             return body(**options)
-        if not _clear(junit):
+        is_guest = bool(options.get("index"))  # the file may be host 0's too
+        if not _may_replace(junit):
             raise InputError(f"--junit {junit}: this file exists, and is no JUnit file to replace")
         began = time.monotonic()
+        if not is_guest:
+            _clear(junit)
         try:
             answer = body(**options)
         except BaseException as error:
             try:
-                if not (isinstance(error, InputError) and _would_take(junit, options.get("out"))):
+                bars = isinstance(error, InputError) and _would_take(junit, options.get("out"))
+                if not (is_guest or bars):
                     _write(junit, "gridsieve", [_error(shell.diagnose(error)[0])], began)
             except OSError as second:
                 terminal.complain(shell.diagnose(second)[0])
             raise
-        _write(junit, *_cases(answer), began)
+        if "promises" in (data := msgspec.to_builtins(answer.data)):  # else another host has them
+            _write(junit, *_cases(data), began)
         return answer
 
     return reporting
@@ -63,28 +69,32 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
 def clear_named(words: list[str]) -> None:
     """A command that is refused, or cannot even be parsed, leaves no earlier job's result."""
     lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
+    lenient.params.append(click.Option(["--host-index"], type=int))
     lenient.ignore_unknown_options = True
     parsed = lenient.make_context(None, list(words), resilient_parsing=True)
-    if isinstance(path := parsed.params.get("junit"), Path):
+    path, host = parsed.params.get("junit"), parsed.params.get("host_index")
+    if isinstance(path, Path) and not (isinstance(host, int) and host > 0):
         with suppress(OSError):
             _clear(path)
 
 
-def _clear(path: Path) -> bool:
-    """Spoil an earlier job's result, so that it cannot pass for this one's, however that ends.
-
-    False: the file is something else, and must not be lost.
-    """
-    if path.is_file() and path.stat().st_size:
-        try:
-            with path.open("rb") as file:
-                _, root = next(ElementTree.iterparse(file, ["start"]))
-        except (ElementTree.ParseError, LookupError, ValueError):  # or an unknown encoding
-            return False
-        if root.tag not in ("testsuites", "testsuite"):
-            return False
+def _clear(path: Path) -> None:
+    """Spoil an earlier job's result, so that it cannot pass for this one's, however that ends."""
+    if path.is_file() and _is_junit(path):
         _write(path, "gridsieve", [_error("the command did not finish")], time.monotonic())
-    return True
+
+
+def _may_replace(path: Path) -> bool:
+    return not (path.is_file() and path.stat().st_size) or _is_junit(path)
+
+
+def _is_junit(path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            _, root = next(ElementTree.iterparse(file, ["start"]))
+    except (ElementTree.ParseError, LookupError, ValueError):  # or an unknown encoding
+        return False
+    return root.tag in ("testsuites", "testsuite")
 
 
 def _would_take(path: Path, out: Path | None) -> bool:
@@ -96,14 +106,13 @@ def _error(message: str) -> JunitCase:
     return JunitCase("the run gives a verdict", "error", message)
 
 
-def _cases(answer: Answer) -> tuple[str, list[JunitCase]]:
+def _cases(data: dict[str, Any]) -> tuple[str, list[JunitCase]]:
     from gridsieve.judge.verdict import Verdict
 
-    data = msgspec.to_builtins(answer.data)
-    if "promises" not in data:  # a host other than the first
-        return "gridsieve", []
     verdict = msgspec.convert(data, Verdict)
     reasons = [data["error"]] if "error" in data else verdict.inconclusive
+    if verdict.gate and verdict.gate.status == "inconclusive" and not reasons:
+        reasons = [f"{one.wanted}: {one.found}" for one in verdict.gate.expectations if not one.met]
     whole = _error("\n".join(reasons)) if reasons else JunitCase("the run gives a verdict")
     return verdict.name, [whole, *_expected(verdict)]
 
@@ -119,8 +128,7 @@ def _expected(verdict: "Verdict") -> Iterator[JunitCase]:
             yield JunitCase(promise, _TAGS.get(status, ""), status + why.get(promise, ""))
         return
     for one in verdict.gate.expectations:
-        unsettled = verdict.inconclusive and one.found != "broken"
-        tag = "" if one.met else "skipped" if unsettled else "failure"
+        tag = _TAGS_OF_EXPECTATIONS[one.met]
         yield JunitCase(one.wanted, tag, one.found + why.get(one.wanted.partition(" ")[0], ""))
 
 

@@ -59,7 +59,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
 
 
 def _gate(gate: GateResult) -> Iterator[RenderableType]:
-    unmet = [one for one in gate.expectations if not one.met]
+    unmet = [one for one in gate.expectations if one.met is False]
     if gate.status == "passed":
         words = f"The gate passed: all {len(gate.expectations)} expectations are met."
         yield text(words, terminal.STYLES["held"])

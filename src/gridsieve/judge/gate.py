@@ -19,7 +19,6 @@ _NEVER_THINNED = {
     *("attacks", "liars", "incidents", "unsafe_rounds", "violations", "violation_count"),
     *("controllers", "rounds", "rounds_run", "slowdown", "verifiable"),
 }
-_UNKNOWN = "not known, as rounds were thinned"
 
 
 def check(expect: Expect) -> None:
@@ -65,25 +64,26 @@ def judge(
     ``ends`` has the rounds of the islands that were stopped sooner than others.
     A ``partial`` verdict lacks thinned rounds, so most of its figures settle no bound.
     """
-    promises = list(_promises(expect, verdict))
-    expectations = [*promises, *_bounds(expect, verdict, partial)]
+    others = list(_bounds(expect, verdict, partial))
     if expect.dropped_events:
         found = f"{expect.dropped_events} dropped, as the run was made shorter"
-        expectations.append(Expectation("every event is run", found, False))
+        others.append(Expectation("every event is run", found, False))
     elif late := list(_unreached(scenario, ends, verdict.rounds_run)):
         last, end = max(late)
         found = f"the run ended after {end} rounds, and one is due in round {last}"
-        expectations.append(Expectation("every event is run", found, False))
+        others.append(Expectation("every event is run", found, False))
     elif unrun:
         found = f"{len(unrun)} not run in full, the first being event {min(unrun)}"
-        expectations.append(Expectation("every event is run", found, False))
-    if verdict.inconclusive:
-        failed = any(one.found == "broken" and not one.met for one in promises)
-        return GateResult("failed" if failed else "inconclusive", expectations)
-    unmet = {one.found for one in expectations if not one.met}
-    if unmet == {_UNKNOWN}:
+        others.append(Expectation("every event is run", found, False))
+    for one in others if verdict.inconclusive else ():
+        one.met = one.met or None
+    expectations = [*_promises(expect, verdict), *others]
+    outcomes = {one.met for one in expectations}
+    if False in outcomes:
+        return GateResult("failed", expectations)
+    if None in outcomes or verdict.inconclusive:
         return GateResult("inconclusive", expectations)
-    return GateResult("failed" if unmet else "passed", expectations)
+    return GateResult("passed", expectations)
 
 
 def _unreached(
@@ -102,12 +102,13 @@ def _unreached(
 def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:
     for promise, found in verdict.promises.items():
         if promise in expect.held:
-            yield Expectation(f"{promise} is held", found, found == "held")
+            wanted, met = "held", found == "held"
         elif promise in expect.broken:
-            yield Expectation(f"{promise} is broken", found, found == "broken")
+            wanted, met = "broken", found == "broken"
         else:
-            met = found in ("held", "not_exercised")
-            yield Expectation(f"{promise} is not broken", found, met)
+            wanted, met = "not broken", found in ("held", "not_exercised")
+        is_settled = met or found == "broken" or not verdict.inconclusive
+        yield Expectation(f"{promise} is {wanted}", found, met if is_settled else None)
 
 
 def _bounds(expect: Expect, verdict: Verdict, partial: bool) -> Iterator[Expectation]:
@@ -116,11 +117,11 @@ def _bounds(expect: Expect, verdict: Verdict, partial: bool) -> Iterator[Expecta
         for name, bound in bounds.items():
             value = verdict.incident_count if name == "incidents" else _figure(summary, name)
             found = "no value" if value is None else f"{value:.9g}"
-            met = value is not None and sign * value >= sign * bound
+            met: bool | None = value is not None and sign * value >= sign * bound
             if name.endswith(_FIRST_FEW) and (value or 0) >= KEPT:
                 found, met = f"{found} or more", met and sign > 0
             if partial and _NEVER_THINNED.isdisjoint(name.split(".")):
-                found, met = _UNKNOWN, False
+                found, met = "not known, as rounds were thinned", None
             yield Expectation(f"{name} is {words} {bound:.9g}", found, met)
 
 

@@ -255,7 +255,7 @@ class IslandVerdict(Struct, kw_only=True):
 class Expectation(Struct):
     wanted: str  # in words, like the next
     found: str
-    met: bool
+    met: bool | None  # None: the records cannot settle it
 
 
 class GateResult(Struct):

@@ -60,3 +60,12 @@ def expand(
         listed[number], *later = cycle.bursts(events[number], rounds)
         listed += later
     return listed
+
+
+def cut_off(events: list[Event], cycles: Mapping[int, Cycle], rounds: int, written: int) -> int:
+    """How many bursts `expand` leaves out of a run that is shorter than it was ``written``."""
+    return sum(
+        len(cycle.starts(events[number], written)[len(cycle.starts(events[number], rounds)) :])
+        for number, cycle in cycles.items()
+        if cycle.length < cycle.period and events[number].at < rounds
+    )

@@ -44,7 +44,7 @@ def of_verdict(verdict: "Verdict") -> Iterator[Line]:
             else:
                 yield _broken(None, island.name, promise, "", None)
     outcome = {"status": verdict.status, "promises": verdict.promises, "broken": broken}
-    yield {"type": "verdict", **outcome}
+    yield {"type": "verdict", **outcome, "gate": verdict.gate.status if verdict.gate else None}
 
 
 def _of_link(kind: str, seen: Isolated | Marked) -> Line:
