@@ -10,6 +10,7 @@ from firmware_rigs import EXAMPLE
 from rig_bench import FOUND, READ_INPUTS, WRITE
 
 import gridsieve
+from gridsieve.firmware.loan import read_registers
 from gridsieve.firmware.modbus import Device, Lost, Refused, blocks
 from gridsieve.scenario.model import Register, Rig
 
@@ -113,3 +114,11 @@ def test_such_a_rig_is_steered_and_gets_its_setpoints_back(shell, bench, gateway
     plant = gridsieve.open_run(shell.folder / "out").frame("plant")
     assert plant.query("round > 180").voltage.mean() == pytest.approx(1, abs=0.005)
     assert bench.writes()[-1] == FOUND
+
+
+def test_one_answer_that_is_missed_before_the_run_is_no_bad_input(gateway):
+    scenario = gridsieve.load(EXAMPLE / "rig.toml", overrides={"rig.port": gateway.port})
+    asked = itertools.count()
+    refuse(gateway, 11, lambda _: next(asked) == 1)
+    wanted = {cell for register in scenario.rig.registers for cell in register.cells}
+    assert read_registers(scenario, scenario.rig).keys() == wanted

@@ -56,7 +56,7 @@ def read_registers(scenario: Scenario, rig: Rig) -> Words:
     volts = scenario.islands[0].volts
     with closing(Device(rig)) as device:
         try:
-            words = device.read(blocks(rig.registers))
+            words = device.read_patiently(blocks(rig.registers))
         except Lost as error:
             raise InputError(f"cannot read {error}") from None
     bounds = {"voltage": _PLAUSIBLE_VOLTAGE, "setpoint": scenario.setpoint_limits}

@@ -34,6 +34,7 @@ _ILLEGAL_FUNCTION: Final = 1
 _NOT_TAKEN: Final = 1, 2, 3  # a request of this form, that is; a smaller one may be
 _BUSY: Final = 6
 _BUSY_PAUSE_S: Final = 0.005
+_TRIES: Final = 3
 
 Words = dict[WordAddress, int]
 Block = list[WordAddress]  # consecutive
@@ -84,6 +85,16 @@ class Device:
         for block in wanted:
             self._in_parts(partial(self._read, words), block, self._halved_reads)
         return words
+
+    def read_patiently(self, wanted: list[Block]) -> Words:
+        """Try again on a new connection, as a run's next rounds would, unless that is no use."""
+        for _ in range(_TRIES - 1):
+            try:
+                return self.read(wanted)
+            except Lost as error:
+                if isinstance(error, Refused) and error.code in _NOT_TAKEN:
+                    raise
+        return self.read(wanted)
 
     def write(self, wanted: Iterable[Block], words: Mapping[WordAddress, int]) -> None:
         for block in wanted:
