@@ -26,3 +26,6 @@ class Cusum(Average):
         if gap > 2 * self.slack:
             return Finding(SUSPECT, "its share estimate is far off")
         return None
+
+    def note_reinstatement(self, own, neighbor):
+        self.sums[neighbor.slot] = 0.0

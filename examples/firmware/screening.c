@@ -34,8 +34,12 @@ static enum mark screen(int index, long sent, double gap, double droop_miss, int
     if (sent > newest[index])
         strikes[index] = *usable ? 0 : strikes[index] + 1;
     newest[index] = sent;
-    if (strikes[index] >= 5)
-        return broken ? FAULTY : HIJACKED;
+    if (strikes[index] >= 5 && broken)
+        return FAULTY;
+    if (strikes[index] >= 5) {
+        strikes[index] = 0; /* it is listed again only once it has been reinstated */
+        return HIJACKED;
+    }
 #endif
     return TRUSTED;
 }

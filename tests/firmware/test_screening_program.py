@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 
 import pytest
 from firmware_rigs import EXAMPLE
@@ -66,3 +67,82 @@ def test_wrong_marks_end_the_run(tmp_path, marks):
     scenario = gridsieve.load("four-bus", policy="cooperative", overrides={"program": [program]})
     with pytest.raises(gridsieve.SimulatorError, match="marks from 0 to 3"):
         gridsieve.run(scenario, engine="virtual")
+
+
+def marks_on(run, subject, since=0):
+    return run.frame("verdicts").query(f"subject == '{subject}' and round >= {since}")
+
+
+CLEANED = [LIAR | {"until": 270}, {"at": 450, "do": "reinstate", "nodes": ["isle/2"]}]
+
+
+def test_an_old_mark_does_not_isolate_a_reinstated_node(tmp_path):
+    run = example(tmp_path, event=CLEANED)
+    assert run.verdict.false_isolations == 0
+    assert {*marks_on(run, "isle/2").groupby("observer").verdict.last()} == {"trusted"}
+
+
+def test_nor_does_the_sum_of_the_example_detector(tmp_path):
+    policy = f"{EXAMPLE.parent}/cusum.py:Cusum"
+    verdict = example(tmp_path, event=CLEANED, program=[], control={"policy": policy}).verdict
+    assert (verdict.uncaught, verdict.false_isolations) == (0, 0)
+
+
+def test_an_old_mark_does_not_come_back_with_a_node_that_was_off(tmp_path):
+    fault = {"do": "sensor", "sensor": "current", "fault": "bias", "size": 0.4}
+    events = [
+        {"at": 250, "until": 320, "nodes": ["isle/2"], **fault},
+        {"at": 300, "until": 600, "nodes": ["isle/2"], "do": "crash"},
+    ]
+    run = example(tmp_path, event=events, **{"program.0.command": steady(tmp_path / "told")})
+    assert "faulty" in {*marks_on(run, "isle/2").verdict}
+    assert {*marks_on(run, "isle/2", 600).verdict} == {"trusted"}
+
+
+def test_the_sender_of_what_no_program_is_shown_is_isolated(tmp_path):
+    (tmp_path / "noise.py").write_text(NOISE)
+    attack = f"{tmp_path}/noise.py:Noise"
+    event = {"at": 250, "until": 253, "do": "hijack", "nodes": ["isle/2"], "attack": attack}
+    run = example(tmp_path, event=[event], rounds=400)
+    assert {*marks_on(run, "isle/2").groupby("observer").verdict.last()} == {"hijacked"}
+
+
+NOISE = """
+from gridsieve.attacks import Attack
+from gridsieve.control.wire.packet import encode_packet
+
+class Noise(Attack):
+    def tamper(self, slot, packet):
+        return [self.seal(slot, encode_packet(packet) + b"?")]
+"""
+# It never moves. Another share estimate than its own is a lie to it, and a large share a fault.
+STEADY = """
+import sys
+log = open(f"{sys.argv[1]}-{input().split()[1]}", "a", 1)
+print("ready", flush=True)
+for line in sys.stdin:
+    log.write(line)
+    words = line.split()
+    heard = list(map(float, words[9 + int(words[7]) :]))
+    marks = [3 if sent != 0.5 else 2 * (read > 0.8) for sent, read in zip(heard[3::7], heard[5::7])]
+    print(words[0], words[2], 1, 0.5, *marks, flush=True)
+"""
+
+
+def steady(log):
+    return [sys.executable, "-c", STEADY, str(log)]
+
+
+def test_a_program_cannot_tell_whether_a_neighbor_lied_while_it_was_off(tmp_path):
+    """So it may neither leave that one out, which would break `stale`, nor be asked to."""
+    crash = {"at": 240, "until": 300, "do": "crash", "nodes": ["isle/0"]}
+    longer = crash | {"until": 301}  # as storing the others' records takes it a round
+    promises = {}
+    for world, events in ("honest", [longer]), ("lied", [crash, LIAR | {"until": 270}]):
+        command = steady(tmp_path / world)
+        program = {"nodes": [f"isle/{n}" for n in range(4)], "command": command, "screens": True}
+        tables = {"island": [{"name": "isle", "controllers": 4, "degree": 3}], "event": events}
+        tables |= {"rounds": 600, "control": {"policy": "average"}, "program": [program]}
+        promises[world] = gridsieve.run(tables, engine="virtual", report=False).verdict.promises
+    assert (tmp_path / "honest-0").read_text() == (tmp_path / "lied-0").read_text()
+    assert promises["lied"]["caught"] == "held"

@@ -11,13 +11,15 @@ import subprocess
 import time
 import weakref
 from contextlib import suppress
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
 from gridsieve.control.law.secondary import share_error
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
+from gridsieve.control.policy import Policy
+from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Program, Scenario
@@ -31,7 +33,7 @@ _LONGEST_ANSWER_BYTES: Final = 256
 _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
-_ROUND, _OWED = 0, 1  # the cells of the memory that `Pipes` share
+_ROUND, _OWED, _NEIGHBORS = range(3)  # the cells of the memory that `Pipes` share
 _EXIT_S: Final = 1.0  # between closing its output and ending, as a core dump may take
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
@@ -60,17 +62,26 @@ def of_node(scenario: Scenario, node: str) -> Program | None:
     return next((program for program in scenario.programs if node in program.nodes), None)
 
 
-def start(scenario: Scenario, site: Site, pipes: "Pipes | None") -> "ProgramProcess | None":
+def start(
+    scenario: Scenario, site: Site, policy: Policy, pipes: "Pipes | None"
+) -> "ProgramProcess | None":
     """This node's program, ready for its first round, if it has one."""
     program = of_node(scenario, site.name)
-    return ProgramProcess(pipes or Pipes(program), site) if program else None
+    has_law = isinstance(policy, Screened)
+    return ProgramProcess(pipes or Pipes(program), site, has_law) if program else None
+
+
+class ProgramAnswer(NamedTuple):
+    values: list[float]  # the setpoint and, if it screens, its two estimates
+    marks: list[int]
 
 
 class Pipes:
     """The pipes to one life of a program, and the answer that it owes.
 
     A live node's parent makes them, and keeps its copy. If the node is killed while it waits for
-    an answer, the parent goes on waiting. So no crash or pause hides a hang, and none is delayed.
+    an answer, the parent goes on with that. So no crash or pause hides a hang or a wrong answer,
+    and none is delayed.
     """
 
     def __init__(self, program: Program) -> None:
@@ -81,7 +92,8 @@ class Pipes:
         os.set_blocking(self.input, False)
         self._poll = select.poll()
         self._poll.register(self.output, select.POLLIN)
-        self._shared = memoryview(mmap.mmap(-1, 16)).cast("q")  # over a fork too
+        self._shared = memoryview(mmap.mmap(-1, 24)).cast("q")  # over a fork too, like the next
+        self._answer = memoryview(mmap.mmap(-1, _LONGEST_ANSWER_BYTES))  # so far, and then zeros
         self._waited_s, self._looked = 0.0, math.inf
 
     def close_far_ends(self) -> None:
@@ -93,30 +105,62 @@ class Pipes:
         while self.near_ends:
             os.close(self.near_ends.pop())
 
-    def expect(self, round: int) -> None:
+    def expect(self, round: int, neighbors: int = 0) -> None:
         """It has been asked about this round, or greeted if that is -1."""
-        self._shared[_ROUND], self._shared[_OWED] = round, True
+        self._answer[:] = bytes(_LONGEST_ANSWER_BYTES)
+        self._shared[_ROUND], self._shared[_NEIGHBORS], self._shared[_OWED] = round, neighbors, True
         self._waited_s, self._looked = 0.0, time.monotonic()
 
     def owes(self) -> bool:
         return bool(self._shared[_OWED])
 
-    def read(self, wait: bool) -> bytes:
-        """More of the answer, if any comes within a slice. Raises ``EOFError`` if none can."""
-        slice_s, more = self.program.timeout_s / _SLICES, b""
-        if self._poll.poll(1000 * slice_s * wait):
-            self._shared[_OWED] = False  # first, as this process may be killed at any moment
-            if not (more := os.read(self.output, _LONGEST_ANSWER_BYTES)):
+    def read(self, wait: bool) -> ProgramAnswer | None:
+        """The answer, if it is whole within a slice. Raises ``EOFError`` if it never can be.
+
+        It is owed until it has been checked, as this process may be killed at any moment.
+        """
+        slice_s, line = self.program.timeout_s / _SLICES, self._line()
+        if not _is_whole(line) and self._poll.poll(1000 * slice_s * wait):
+            if not os.readv(self.output, [self._answer[len(line) :]]):
                 raise EOFError
-            self._shared[_OWED] = b"\n" not in more
+            line = self._line()
+        if _is_whole(line):
+            answer = self._parse(line)
+            self._shared[_OWED] = False
+            return answer
         looked, self._looked = self._looked, time.monotonic()
         self._waited_s += min(max(self._looked - looked, 0.0), slice_s)
-        if self.owes() and self._waited_s >= self.program.timeout_s:
+        if self._waited_s >= self.program.timeout_s:
             raise self.failure(
                 f"gave no answer in {self.program.timeout_s:g} s. "
                 "It hangs, or has not flushed a whole line"
             )
-        return more
+        return None
+
+    def _line(self) -> bytes:
+        return bytes(self._answer).rstrip(b"\0")
+
+    def _parse(self, line: bytes) -> ProgramAnswer:
+        round, neighbors = self._shared[_ROUND], self._shared[_NEIGHBORS]
+        if round < 0:
+            if line.split() != [b"ready"]:
+                raise self._garbage(line, "the word ready")
+            return ProgramAnswer([], [])
+        names = ["setpoint", "est_voltage", "est_share"] if self.program.screens else ["setpoint"]
+        with suppress(ValueError):
+            echo, *rest = map(float, line.split())
+            values, marks = rest[: len(names)], rest[len(names) :]
+            fits = echo == round and len(rest) == len(names) + neighbors
+            if fits and all(map(math.isfinite, values)) and all(m in _MARKS for m in marks):
+                return ProgramAnswer(values, list(map(int, marks)))
+        wanted = f"one line with {round} and a finite {', '.join(names)}"
+        if self.program.screens:
+            wanted += f", and then {neighbors} marks from 0 to {_MARKS[-1]}"
+        raise self._garbage(line, wanted)
+
+    def _garbage(self, line: bytes, wanted: str) -> SimulatorError:
+        text = shown(line.decode(errors="replace").strip())
+        return self.failure(f"answered {text}, not {wanted}. Any other output belongs on stderr")
 
     def failure(self, how: str, round: int | None = None) -> SimulatorError:
         """In that round, or else in the last that it was asked about."""
@@ -128,8 +172,9 @@ class Pipes:
 class ProgramProcess:
     """One life of a program. It is killed by `close`, or once no process has its pipes."""
 
-    def __init__(self, pipes: Pipes, site: Site) -> None:
+    def __init__(self, pipes: Pipes, site: Site, has_law: bool) -> None:
         self._pipes = pipes
+        self._has_law = has_law
         self._round = -1
         self.screens = pipes.program.screens
         stdin, stdout, leash = pipes.far_ends
@@ -147,9 +192,7 @@ class ProgramProcess:
             raise self._failure(cause) from None
         group.append(self._process)
         pipes.close_far_ends()
-        answer = self._ask(_greeting(site, self.screens))
-        if answer.split() != [b"ready"]:
-            raise self._garbage(answer, "the word ready")
+        self.exchange(-1, _greeting(site, self.screens))
 
     def __call__(self, own: Own, message: Message) -> float:
         """Tell it of a round, and return the setpoint that it asks for."""
@@ -158,8 +201,7 @@ class ProgramProcess:
             *state(message),
             message.est_voltage,
             message.est_share,
-            share_error(message) if own.joined else 0.0,
-            message.lift,
+            *self._errors(own, message),
             len(lines),
             *lines,
             len(quoted := message.quoted),
@@ -168,36 +210,31 @@ class ProgramProcess:
             quoted, message.quoted_ages, message.quoted_voltages, message.quoted_shares, strict=True
         ):
             numbers += quote
-        return self.exchange(round, numbers, ("setpoint",))[0][0]
+        return self.exchange(round, numbers).values[0]
 
-    def exchange(
-        self, round: int, numbers: list[object], names: tuple[str, ...], neighbors: int = 0
-    ) -> tuple[list[float], list[int]]:
-        """Send a round's line. Gives the answer's named values, and its mark on each neighbor."""
+    def _errors(self, own: Own, message: Message) -> tuple[float, float]:
+        """The share's error and the lift. Only the law has a board by which to hold them back."""
+        if self._has_law:
+            return share_error(message) if own.joined else 0.0, message.lift
+        if not own.joined:
+            return 0.0, 0.0
+        shares = [message.est_share, *message.quoted_shares]  # `cooperative` sends its own share
+        return sum(shares) / len(shares) - message.share, 1.0
+
+    def exchange(self, round: int, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
+        """Send a round's line, in which it is to mark so many neighbors."""
         self._round = round
-        answer = self._ask(numbers)
-        with suppress(ValueError):
-            echo, *rest = map(float, answer.split())
-            values, marks = rest[: len(names)], rest[len(names) :]
-            is_whole = echo == round and len(rest) == len(names) + neighbors
-            if is_whole and all(map(math.isfinite, values)) and all(m in _MARKS for m in marks):
-                return values, list(map(int, marks))
-        wanted = f"one line with {round} and a finite {', '.join(names)}"
-        wanted += f", and then {neighbors} marks from 0 to {_MARKS[-1]}" * self.screens
-        raise self._garbage(answer, wanted)
-
-    def _ask(self, numbers: list[object]) -> bytes:
         try:
             os.write(self._pipes.input, _encode(numbers)[1:-1].replace(b",", b" ") + b"\n")
         except BrokenPipeError:
             raise self._death("closed its input") from None
         except BlockingIOError:
             raise self._failure("does not read its input") from None
-        self._pipes.expect(self._round)
-        answer = b""
+        self._pipes.expect(round, neighbors)
+        answer = None
         try:
-            while b"\n" not in answer and len(answer) < _LONGEST_ANSWER_BYTES:
-                answer += self._pipes.read(wait=True)
+            while answer is None:
+                answer = self._pipes.read(wait=True)
         except EOFError:
             raise self._death("closed its output") from None
         except SimulatorError:
@@ -211,13 +248,13 @@ class ProgramProcess:
         except subprocess.TimeoutExpired:
             return self._failure(otherwise)
 
-    def _garbage(self, answer: bytes, wanted: str) -> SimulatorError:
-        text = shown(answer.decode(errors="replace").strip())
-        return self._failure(f"answered {text}, not {wanted}. Any other output belongs on stderr")
-
     def _failure(self, how: str) -> SimulatorError:
         self.close()
         return self._pipes.failure(how, self._round)
+
+
+def _is_whole(line: bytes) -> bool:
+    return b"\n" in line or len(line) == _LONGEST_ANSWER_BYTES
 
 
 def state(message: Message) -> list[object]:

@@ -23,6 +23,7 @@ class ProgramPolicy(Policy):
         if replaced.screens():
             raise SimulatorError(BOTH_SCREEN)
         super().__init__(replaced.site, replaced.options)
+        self.isolates_malformed = True  # as the program never sees such a datagram
         self._process, self._replaced = process, replaced
         self._findings: dict[int, Finding | None] = {}  # by slot, from the last answer
         self._setpoint = 0.0
@@ -34,12 +35,13 @@ class ProgramPolicy(Policy):
         return self._replaced.oldest_message_rounds()
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        if neighbor.previous.round < 0:  # its first message under this key, as after a cleaning
-            self._findings.pop(neighbor.slot, None)
         return self.recall(own, neighbor)
 
     def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
         return self._findings.get(neighbor.slot)
+
+    def note_reinstatement(self, own: Own, neighbor: Neighbor) -> None:
+        self._findings.pop(neighbor.slot, None)
 
     def prepare(self, own: Own, message: Message) -> None:
         lines = own.sample.lines
@@ -53,10 +55,10 @@ class ProgramPolicy(Policy):
             theirs = one.message
             numbers += one.index, own.round - theirs.round, theirs.est_voltage, theirs.est_share
             numbers += theirs.voltage, theirs.share, theirs.setpoint_before
-        values, marks = self._process.exchange(
-            own.round, numbers, ("setpoint", "est_voltage", "est_share"), len(heard)
-        )
+        values, marks = self._process.exchange(own.round, numbers, len(heard))
         self._setpoint, message.input_voltage, message.input_share = values
+        # A mark on one that is no longer listed is out of date, but an isolation is still owed.
+        self._findings = {slot: one for slot, one in self._findings.items() if one is _MARKS[-1]}
         self._findings |= {one.slot: _MARKS[mark] for one, mark in zip(heard, marks, strict=True)}
 
     def rule(self, message: Message) -> tuple[float, float]:

@@ -32,8 +32,7 @@ class ProgramWatch:
     def look(self) -> None:
         for node, pipes in self._orphans[:]:
             try:
-                pipes.read(wait=False)
-                if pipes.owes():
+                if pipes.read(wait=False) is None:
                     continue
             except EOFError:
                 self._tell(Failed(0, f"{node}: {pipes.failure('closed its output')}"))
