@@ -1,31 +1,40 @@
 """An FMI 2 co-simulation unit as an island's plant, through FMPy.
 
-Its variables have the names of the fields of ``Inputs`` and ``Outputs``, with Modelica's indexes:
-``voltage_v[1]`` is the first bus's voltage.
+Each instance has a process to itself. See journal/a-process-for-each-fmu.md.
 """
 
 import struct
 import subprocess
+import sys
 import tempfile
 import weakref
+from collections import deque
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 import fmpy
-from fmpy.simulation import apply_start_values, settable_in_instantiated
+from fmpy.fmi1 import FMICallException
+from fmpy.fmi2 import fmi2Fatal, fmi2Warning
 
-from gridsieve.errors import InputError
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
+from gridsieve.plugins.fmu_variables import Values, Variables
+from gridsieve.plugins.plants import MOST_SNAPSHOT, ClosingPlant
+from gridsieve.system import processes
+from gridsieve.system.children import Ended, Helper
+
+Result = TypeVar("Result")
 
 _STEPS = struct.Struct("<Q")  # leads a snapshot, as the unit's time is not its own to keep
-_BOOLEANS = ("closed", "at_floor", "at_ceiling")
-_OPTIONS = ("names", "parameters")
+_MESSAGES = 10  # the last ones of a call that fails are shown
 
 
 def plant_class(file: Path) -> type[CustomPlant]:
-    """None of the unit's code runs yet."""
+    """None of the unit's code runs yet. `Variables` checks what a run needs of its description."""
     try:
-        description = fmpy.read_model_description(file)
+        description = fmpy.read_model_description(file, validate=False)
     except Exception as error:
         raise InputError(f"{file} cannot be read as an FMU: {error}") from None
     if description.fmiVersion != "2.0" or description.coSimulation is None:
@@ -35,116 +44,128 @@ def plant_class(file: Path) -> type[CustomPlant]:
     return type(file.stem, (FmuPlant,), {"file": file, "description": description})
 
 
-class FmuPlant(CustomPlant):
+class FmuPlant(ClosingPlant):
+    """Stands for the `_Instance` in the other process."""
+
     file: ClassVar[Path]
     description: ClassVar[Any]
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
-        self._variables = {one.name: one for one in self.description.modelVariables}
-        self._names: dict[str, str] = setup.options.get("names", {})
-        self._parameters: dict[str, Any] = setup.options.get("parameters", {})
-        for key in setup.options.keys() - _OPTIONS:
-            raise ValueError(f"plant_options has {key!r}; an FMU takes {' and '.join(_OPTIONS)}")
-        for name in {*self._names.values(), *self._parameters} - self._variables.keys():
-            raise ValueError(f"plant_options names {name!r}, and the FMU has no such variable")
-        self._asked: set[str] = set()
-        self._inputs = {field: self._find(field) for field in Inputs._fields if field != "round"}
-        self._outputs = {field: self._find(field) for field in Outputs._fields}
-        for name in self._names.keys() - self._asked:
-            raise ValueError(f"plant_options.names has {name!r}, which this island does not have")
-        for field, found in (self._inputs | self._outputs).items():
-            self._require(field, found)
-        self._first: Inputs | None = None
-        self._steps, self._earlier = 0, b""
+        variables = Variables(self.description, setup)
         folder = _extracted(self.file, self)
-        self._unit = fmpy.instantiate_fmu(folder, self.description, "CoSimulation")
-        weakref.finalize(self, self._unit.fmi2FreeInstance, self._unit.component)
-
-    def _find(self, field: str) -> dict[int, int]:
-        """By index: the value reference of each of this field's variables that the unit has."""
-        found, kind = {}, "Boolean" if field in _BOOLEANS else "Real"
-        for index in range(self._count(field)):
-            self._asked.add(name := _name(field, index))
-            if variable := self._variables.get(self._names.get(name, name)):
-                if variable.type != kind:
-                    raise ValueError(f"the FMU's {variable.name} is {variable.type}, not {kind}")
-                found[index] = variable.valueReference
-        return found
-
-    def _count(self, field: str) -> int:
-        island = self.setup.island
-        if field in ("closed", "line_a"):
-            return len(island.lines)
-        by_bus = field.startswith("load_") or field in ("voltage_v", "lowest_v", "highest_v")
-        return len(island.buses if by_bus else island.converters)
-
-    def _require(self, field: str, found: dict[int, int]) -> None:
-        """An optional output is there for all or for none. Other inputs may each be missing."""
-        needed = field == "setpoint_v" or field in Outputs._fields
-        if needed and (found or field not in Outputs._field_defaults):
-            for index in sorted(set(range(self._count(field))) - found.keys()):
-                raise ValueError(f"the FMU has no {_name(field, index)}; see plant_options.names")
+        self._process = Helper(int, fresh=not processes.is_claimed())
+        self._end = weakref.finalize(self, self._process.close)
+        self._call(_Instance.instantiate, folder, variables, setup.round_s)
 
     def step(self, inputs: Inputs) -> Outputs:
-        if self._first is None:
-            self._first = inputs
-            self._initialize(inputs)
-        self._give(inputs)
-        self._unit.doStep(self._steps * self.setup.round_s, self.setup.round_s)
-        self._steps += 1
-        return Outputs(**{field: self._read(field) for field in self._outputs})
+        return self._call(_Instance.step, inputs)
 
-    def _initialize(self, inputs: Inputs) -> None:
-        """It has its first inputs by then, so that it can start at rest."""
-        unit = self._unit
-        unit.setupExperiment(startTime=0.0)
-        left = apply_start_values(
-            unit, self.description, self._parameters, settable_in_instantiated
+    def snapshot(self) -> bytes | None:
+        return self._call(_Instance.snapshot)
+
+    def restore(self, snapshot: bytes) -> None:
+        self._call(_Instance.restore, snapshot)
+
+    def close(self) -> None:
+        if self._end.alive:
+            self._call(_Instance.terminate)
+            self._end()
+
+    def _call(self, method: Callable[..., Result], *arguments: object) -> Result:
+        try:
+            return self._process.call(partial(_call_here, method), *arguments)
+        except BaseException as error:
+            self._end()
+            if isinstance(error, Ended):
+                raise SimulatorError(f"the FMU {error.how}") from None
+            raise
+
+
+class _Instance:
+    """The calls to a unit, in the order of the standard's state machine."""
+
+    def __init__(self) -> None:
+        self.unit: Any = None
+        self.messages: deque[str] = deque(maxlen=_MESSAGES)
+        self._is_initialized = False
+        self._steps, self._earlier = 0, b""
+
+    def instantiate(self, folder: str, variables: Variables, round_s: float) -> None:
+        self._variables, self._round_s = variables, round_s
+        description = fmpy.read_model_description(folder, validate=False)
+        able = description.coSimulation
+        self._gives_snapshots = able.canGetAndSetFMUstate and able.canSerializeFMUstate
+        self.unit = fmpy.instantiate_fmu(
+            folder, description, "CoSimulation", debug_logging=True, logger=self._log
         )
+
+    def _log(self, _: object, name: bytes, status: int, category: bytes, text: bytes) -> None:
+        self.messages.append((text or b"").decode(errors="replace").rstrip())
+        if status == fmi2Warning:
+            print(self.messages[-1], file=sys.stderr)
+
+    def step(self, inputs: Inputs) -> Outputs:
+        given = self._variables.inputs(inputs)
+        if not self._is_initialized:
+            self._initialize(given)
+        self._set(given)
+        self.unit.doStep(self._steps * self._round_s, self._round_s)
+        self._steps += 1
+        return self._variables.outputs(self.unit)
+
+    def _initialize(self, given: Values) -> None:
+        """It has its first inputs by then, so that it can start at rest."""
+        unit = self.unit
+        unit.setupExperiment(startTime=0.0)
+        self._set(self._variables.start_values)
         unit.enterInitializationMode()
-        apply_start_values(unit, self.description, left)
-        self._give(inputs)
+        self._set(self._variables.other_inputs)
+        self._set(given)
         unit.exitInitializationMode()
+        self._is_initialized = True
         if self._earlier:
             state = unit.deSerializeFMUstate(self._earlier)
             unit.setFMUstate(state)
             unit.freeFMUstate(state)
 
-    def _give(self, inputs: Inputs) -> None:
-        """What it has no input for, it has built in. So that must not change."""
-        for field, found in self._inputs.items():
-            values, first = getattr(inputs, field), getattr(self._first, field)
-            for index in range(len(values) if values != first else 0):
-                if index not in found and values[index] != first[index]:
-                    name = _name(field, index)
-                    raise ValueError(f"the scenario changes {name}, and the FMU has no such input")
-            if found:
-                write = self._unit.setBoolean if field in _BOOLEANS else self._unit.setReal
-                write(list(found.values()), [values[index] for index in found])
-
-    def _read(self, field: str) -> Any:
-        if not (found := self._outputs[field]):
-            return None if field in Outputs._field_defaults else []
-        if field in _BOOLEANS:
-            return list(map(bool, self._unit.getBoolean(list(found.values()))))
-        return self._unit.getReal(list(found.values()))
+    def _set(self, values: Values) -> None:
+        for kind, by_reference in values.items():
+            getattr(self.unit, f"set{kind}")(list(by_reference), list(by_reference.values()))
 
     def snapshot(self) -> bytes | None:
-        able = self.description.coSimulation
-        if not (able.canGetAndSetFMUstate and able.canSerializeFMUstate):
+        if not self._gives_snapshots:
             return None
-        state = self._unit.getFMUstate()
-        data: bytes = self._unit.serializeFMUstate(state)
-        self._unit.freeFMUstate(state)
-        return _STEPS.pack(self._steps) + data
+        state = self.unit.getFMUstate()
+        data: bytes = _STEPS.pack(self._steps) + self.unit.serializeFMUstate(state)
+        self.unit.freeFMUstate(state)
+        self._gives_snapshots = len(data) <= MOST_SNAPSHOT
+        return data if self._gives_snapshots else None
 
     def restore(self, snapshot: bytes) -> None:
         (self._steps,), self._earlier = _STEPS.unpack_from(snapshot), snapshot[_STEPS.size :]
 
+    def terminate(self) -> None:
+        if self._is_initialized:
+            self.unit.terminate()
+        self.free()
 
-def _name(field: str, index: int) -> str:
-    return f"{field}[{index + 1}]"
+    def free(self) -> None:
+        self.unit.fmi2FreeInstance(self.unit.component)
+
+
+_instance = _Instance()  # only a unit's own process uses it
+
+
+def _call_here(method: Callable[..., Result], *arguments: object) -> Result:
+    _instance.messages.clear()
+    try:
+        return method(_instance, *arguments)
+    except Exception as error:  # FMPy raises plain ones too
+        words = "\n".join([str(error), *_instance.messages])
+        if isinstance(error, FMICallException) and error.status < fmi2Fatal:
+            _instance.free()
+        raise SimulatorError(words) from None
 
 
 def _extracted(file: Path, owner: object) -> str:

@@ -19,7 +19,7 @@ Result = TypeVar("Result")
 
 _MOST_VOLTAGE = 10.0  # per unit; beyond it, an integrator has diverged or a unit is wrong
 _MOST_CURRENT = 1000.0  # the same, of all the island's ratings together
-_MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
+MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
 _AT_LIMIT = 1e-6  # of a share
 
 
@@ -27,6 +27,39 @@ def plant(scenario: Scenario, island: Island) -> Plant:
     """This runs the user's code in this very process."""
     model = CustomModel(scenario, island) if island.plant else None
     return Plant(scenario, island, model)
+
+
+def stated_inputs(island: Island) -> Inputs:
+    """Those that no event or profile has touched."""
+    untouched = Schedule(Scenario(islands=[island]), island)
+    return _inputs(untouched, 0, vec[float]([1.0] * island.size), island.volts, _rated_a(island))
+
+
+def _rated_a(island: Island) -> list[float]:
+    return [kw * (1000 / island.volts) for kw in island.base_kw[: len(island.converters)]]
+
+
+def _inputs(
+    now: Schedule, round: int, setpoints: vec[float], volts: float, rated_a: list[float]
+) -> Inputs:
+    a_per_kw = 1000 / volts
+    return Inputs(
+        round,
+        setpoint_v=[one * volts for one in list(setpoints)[: len(rated_a)]],
+        min_a=[share * full for share, full in zip(now.min_share, rated_a, strict=True)],
+        max_a=[share * full for share, full in zip(now.max_share, rated_a, strict=True)],
+        load_w=[1000 * kw for kw in now.power_kw],
+        load_a=[kw * a_per_kw for kw in now.current_kw],
+        load_siemens=[kw * a_per_kw / volts for kw in now.resistance_kw],
+        closed=[not openings for openings in now.openings],
+    )
+
+
+class ClosingPlant(CustomPlant):
+    """One that must be told when its run is over."""
+
+    def close(self) -> None:
+        raise NotImplementedError
 
 
 class CustomModel(Model):
@@ -37,7 +70,7 @@ class CustomModel(Model):
         super().__init__(island, self._schedule)
         self.name, self._spec, self._volts = island.name, str(island.plant), island.volts
         self._a_per_kw = 1000 / island.volts
-        self._rated_a = [kw * self._a_per_kw for kw in island.base_kw[: len(island.converters)]]
+        self._rated_a = _rated_a(island)
         self._most_v, self._most_a = _MOST_VOLTAGE * self._volts, _MOST_CURRENT * sum(self._rated_a)
         self._buses = [f"bus {bus.name!r}" for bus in island.bus_order]
         self._converters = self._buses[: len(self._rated_a)]
@@ -54,7 +87,8 @@ class CustomModel(Model):
         self._when = f"in round {round}"
         self.accept_setpoints()
         self._schedule.advance(round)
-        outputs = self._call(self._plant.step, self._inputs(round))
+        inputs = _inputs(self._schedule, round, self.state.followed, self._volts, self._rated_a)
+        outputs = self._call(self._plant.step, inputs)
         if not isinstance(outputs, Outputs):
             raise self._nonsense(f"{shortened(outputs)} from step, and no Outputs")
         self._show(outputs)
@@ -62,16 +96,24 @@ class CustomModel(Model):
 
     def snapshot(self) -> bytes | None:
         data = self._call(self._plant.snapshot)
-        if data is not None and not (isinstance(data, bytes) and len(data) <= _MOST_SNAPSHOT):
+        if data is not None and not (isinstance(data, bytes) and len(data) <= MOST_SNAPSHOT):
             raise self._nonsense(f"{shortened(data)} from snapshot, and no bytes of up to 1 MiB")
         return data
 
     def restore(self, snapshot: bytes) -> None:
         self._call(self._plant.restore, snapshot)
 
+    def end(self) -> None:
+        self._when = "at its end"
+        if isinstance(self._plant, ClosingPlant):
+            self._call(self._plant.close)
+
     def _call(self, function: Callable[..., Result], *arguments: object) -> Result:
         try:
             return function(*arguments)
+        except SimulatorError as error:
+            words = f"the plant of {self.name}: {self._when}, plug-in {self._spec}: {error}"
+            raise SimulatorError(words) from None
         except (Exception, SystemExit) as error:
             words = f"the plant of {self.name}: {self._when}, {failure(self._spec, error)}"
             raise SimulatorError(words) from error
@@ -79,19 +121,6 @@ class CustomModel(Model):
     def _nonsense(self, what: str) -> SimulatorError:
         words = f"the plant of {self.name}: {self._when}, plug-in {self._spec} returned {what}"
         return SimulatorError(words)
-
-    def _inputs(self, round: int) -> Inputs:
-        now, volts, rated = self._schedule, self._volts, self._rated_a
-        return Inputs(
-            round,
-            setpoint_v=[one * volts for one in list(self.state.followed)[: len(rated)]],
-            min_a=[share * full for share, full in zip(now.min_share, rated, strict=True)],
-            max_a=[share * full for share, full in zip(now.max_share, rated, strict=True)],
-            load_w=[1000 * kw for kw in now.power_kw],
-            load_a=[kw * self._a_per_kw for kw in now.current_kw],
-            load_siemens=[kw * self._a_per_kw / volts for kw in now.resistance_kw],
-            closed=[not openings for openings in now.openings],
-        )
 
     def _show(self, outputs: Outputs) -> None:
         state, now = self.state, self._schedule

@@ -13,6 +13,10 @@ FMU_SUFFIX = ".fmu"
 _FMU_CLASS = ":FMU"  # gives its name the form that every plug-in's has
 
 
+def is_fmu(spec: str | None) -> bool:
+    return str(spec).endswith(FMU_SUFFIX + _FMU_CLASS)
+
+
 def resolve(
     table: dict[str, Any],
     settings: Settings,

@@ -21,7 +21,7 @@ from typing import Self, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.system import threads
-from gridsieve.system.processes import environment, import_path, python
+from gridsieve.system.processes import claim_interpreter, environment, import_path, python
 
 Result = TypeVar("Result")
 
@@ -162,6 +162,7 @@ def main() -> None:
     """A fresh child. The arguments are its parent's process id and its end of the pipe."""
     parent, pipe = int(sys.argv[1]), Connection(int(sys.argv[2]))
     os.set_inheritable(pipe.fileno(), False)
+    claim_interpreter()
 
     def receive(pipe: Connection) -> None:
         path, function = pipe.recv(), pipe.recv()  # which imports before the user's folder counts

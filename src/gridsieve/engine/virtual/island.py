@@ -99,8 +99,11 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
                 world.start()
                 began = time.thread_time()
             _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
+            if is_over := world.round == part.rounds or watcher.stopping():
+                world.end_plant()
         except (SimulatorError, GivenUp) as error:
             segment.failures, segment.failed_round = [str(error)], world.round
+            is_over = True
             watcher.stop()
         finally:
             world.leave_nodes()
@@ -111,7 +114,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             (number, one.kit.place, store.trim(one.drive.file.read())) for one in world.stations
         ]
         segment.cpu_seconds = time.thread_time() - began
-        if world.round == part.rounds or watcher.stopping():
+        if is_over:
             segment.end = "finished" if world.round == part.rounds else "interrupted"
         file.append(log.encode(job.run, segment, plant_sizes(part, number)))
         notes.clear()

@@ -98,6 +98,11 @@ class World:
         for station in self.stations:
             self._start(station)
 
+    def end_plant(self) -> None:
+        if self._position is not None and self._has_custom_plant:
+            self._position[0] = -1 - self.round * NODES - PLANT_INDEX
+        self._plant.end()
+
     def leave_nodes(self) -> None:
         """From here until the next round, no plug-in is to blame."""
         if self._position is not None:

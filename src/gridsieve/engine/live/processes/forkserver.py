@@ -22,11 +22,13 @@ from gridsieve.engine.live.processes.plan import Plan
 from gridsieve.engine.live.processes.programs import ProgramWatch
 from gridsieve.engine.live.processes.status import (
     DONE,
+    ENDED,
     EXPECTED,
     PAUSED,
     PID,
     SKIPPING,
     SPARE,
+    STAGE,
     StatusPages,
 )
 from gridsieve.engine.live.processes.worker import Birth
@@ -134,6 +136,7 @@ class ForkServer:
         still = self._killed | self._paused | self._stopped
         running = {worker: pid for worker, pid in self._pids.items() if worker not in still}
         self._rounds.finish(running if self._started else {}, self._clock.period)
+        self._await_fmus(running if self._started else {})
         for pid in self._living():
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():
@@ -142,6 +145,21 @@ class ForkServer:
         for worker in self._pids:
             self._rounds.ended(worker)
         self._programs.finish()
+
+    def _await_fmus(self, running: dict[int, int]) -> None:
+        """Let those terminate that have done their rounds. ``running`` has process ids."""
+        self._clock.read()
+        deadline, end = time.monotonic() + self._plan.wait_s, int(self._clock.end)
+        for worker, pid in running.items():
+            child = self._plan.children[worker]
+            while child.has_fmu and self._pages.get(worker, DONE) >= end:
+                if self._pages.get(worker, STAGE) == ENDED or kernel.state(pid) == "Z":
+                    break
+                if time.monotonic() > deadline:
+                    words = f"{child.name} did not terminate in {self._plan.wait_s:g} s"
+                    self.tell(Failed(end, words))
+                    break
+                time.sleep(FORK_S)
 
     def _take_orders(self) -> None:
         """A spare may be meant for another disk than a new order gives its node."""

@@ -15,6 +15,7 @@ class Child(NamedTuple):
     hold: int  # the number of the plant process whose time it goes by
     program: Program | None
     customized: bool  # a user's policy or program steers it
+    has_fmu: bool = False
 
 
 class Holds(NamedTuple):
@@ -36,6 +37,7 @@ class Plan(NamedTuple):
     end_gate: int
     configs: int
     key_tables: KeyTables
+    wait_s: float = 0.0  # for an FMU to terminate
 
     def descriptors(self) -> list[int]:
         own = [self.end_gate, self.configs, self.key_tables.descriptor]

@@ -12,6 +12,7 @@ from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.snapshots import SavedModel
 from gridsieve.engine.live.processes.spool import Area, Ring
 from gridsieve.engine.live.processes.status import (
+    ENDED,
     STAGE,
     WARM,
     StatusPages,
@@ -99,6 +100,9 @@ class PlantConfig(NamedTuple):
         stepped = real.run(rings, obey, clock.first, rounds)
         if real.barrier is not None:
             real.barrier.finish(clock.first + stepped)
+        for plant in plants.values():
+            plant.end()
+        pages.set(birth.worker, STAGE, ENDED)
 
     def _plant(self, number: int, clock: SharedClock, observer: Observer) -> Plant:
         part = self.parts[number]

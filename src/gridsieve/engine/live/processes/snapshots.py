@@ -23,6 +23,8 @@ class SavedModel(CustomModel):
         super().__init__(part, part.islands[0])
         self._number, self._tell = number, tell
         self._due = 0.0
+        self._last: int | None = None  # the round of its newest snapshot
+        self._has_lapsed = False
         self._restored, self._forgot = earlier is not None, False
         if earlier is not None:
             self.restore(earlier)
@@ -40,4 +42,9 @@ class SavedModel(CustomModel):
             self._due = now + SNAPSHOT_S
             if (data := self.snapshot()) is not None:
                 self._tell(Snapshot(round, self._number, data))
+                self._last = round
+            elif self._last is not None and not self._has_lapsed:
+                self._has_lapsed = True
+                words = f"gave no snapshot, so a restart would take it back to round {self._last}"
+                self._tell(Note(round, f"round {round}: the plant of {self.name} {words}"))
         return True

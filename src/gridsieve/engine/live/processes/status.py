@@ -46,6 +46,7 @@ FRAMES: Final = 128  # the byte at which the converter's last two samples lie
 # The stages.
 FORKED: Final = 1.0
 WARM: Final = 2.0  # it needs only the start
+ENDED: Final = 3.0  # a plant process has told its plants that the run is over
 
 
 @final

@@ -1,0 +1,176 @@
+"""An FMU is driven as FMI 2.0 says, and runs just what the scenario says. The unit is in C."""
+
+import subprocess
+import zipfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import gridsieve
+
+ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
+INPUT, FIXED = 'causality="input"', 'causality="parameter" variability="fixed"'
+DESCRIPTION = """<fmiModelDescription fmiVersion="2.0" modelName="star" guid="star">
+<CoSimulation modelIdentifier="star" canGetAndSetFMUstate="true" canSerializeFMUstate="true"
+  canBeInstantiatedOnlyOncePerProcess="true"/>
+<UnitDefinitions>
+  <Unit name="hW"><BaseUnit kg="1" m="2" s="-3" factor="100"/></Unit>
+  <Unit name="K"><BaseUnit K="1"/></Unit>
+</UnitDefinitions>
+<ModelVariables>{variables}</ModelVariables>
+<ModelStructure>
+  <Outputs>{outputs}</Outputs><InitialUnknowns>{outputs}<Unknown index="10"/></InitialUnknowns>
+</ModelStructure>
+</fmiModelDescription>"""
+
+
+@pytest.fixture(scope="module")
+def library(tmp_path_factory):
+    path, source = (
+        tmp_path_factory.mktemp("star") / "star.so",
+        Path(__file__).parent / "star_unit.c",
+    )
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", path], check=True)
+    return path
+
+
+class Star:
+    def __init__(self, shell, library):
+        self.shell, self.library = shell, library
+        self.pack()
+
+    def pack(self, load="load_w", role=INPUT, unit=""):
+        rows = [
+            (f"{name}[{at + 1}]", first + at, causality, f"Real {more}")
+            for name, first, count, causality, more in (
+                ("voltage_v", 6, 3, 'causality="output"', ""),
+                ("current_a", 9, 3, 'causality="output"', ""),
+                ("line_a", 12, 3, 'causality="output"', ""),
+                ("derived", 16, 1, 'causality="calculatedParameter" variability="fixed"', ""),
+                ("setpoint_v", 0, 3, INPUT, 'start="400"'),
+                (load, 3, 3, role, f'start="0" {unit}'),
+            )
+            for at in range(count)
+        ]
+        rows.append(("watts", 15, FIXED, 'Real start="1"'))
+        for at, name in enumerate(("fails_with", "state_bytes", "ends_with")):
+            rows.append((name, at, FIXED, 'Integer start="0"'))
+        rows.append(("pumps", 3, FIXED, 'Integer start="1" min="1" max="5"'))
+        row = '<ScalarVariable name="{}" valueReference="{}" {}><{}/></ScalarVariable>'
+        variables = "".join(row.format(*one) for one in rows)
+        outputs = "".join(f'<Unknown index="{at}"/>' for at in range(1, 10))
+        with zipfile.ZipFile(self.shell.folder / "star.fmu", "w") as file:
+            file.write(self.library, "binaries/linux64/star.so")
+            text = DESCRIPTION.format(variables=variables, outputs=outputs)
+            file.writestr("modelDescription.xml", text)
+
+    def write(self, events=(), islands="a", plant="star.fmu", **parameters):
+        island = {
+            "volts": 400,
+            "plant": plant,
+            "plant_options": {"parameters": parameters},
+            "buses": [{"name": name, "rating_kw": 20, "load_kw": 4} for name in "xyz"],
+            "lines": [{"from": a, "to": b, "ohm": 0.1} for a, b in ("xy", "xz", "yz")],
+            "links": [["x", "y"], ["y", "z"], ["x", "z"]],
+        }
+        tables = {"rounds": 30, "event": events, "island": [island | {"name": n} for n in islands]}
+        (self.shell.folder / "star.toml").write_bytes(msgspec.toml.encode(tables))
+
+    def run(self, engine="virtual", expect=0, **scenario):
+        self.write(**scenario)
+        words = "run", "star.toml", "--out", "o", "--no-report", "--workers", 1, "--engine", engine
+        return self.shell(*words, expect=expect).stderr
+
+    def shares(self):
+        shares = gridsieve.open_run(self.shell.folder / "o").table("plant")["share"].to_pylist()
+        return {round(share, 3) for share in shares}
+
+    def calls(self):
+        """By process."""
+        calls = {}
+        for pid, call in map(str.split, (self.shell.folder / "trace").read_text().splitlines()):
+            calls.setdefault(pid, []).append(call)
+        return list(calls.values())
+
+
+@pytest.fixture
+def star(shell, library, monkeypatch):
+    monkeypatch.setenv("TRACE", str(shell.folder / "trace"))
+    return Star(shell, library)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_each_instance_has_a_process_and_a_folder_of_its_own_and_is_terminated(
+    star, engine, monkeypatch, tmp_path_factory
+):
+    monkeypatch.setenv("ENTER", str(tmp_path_factory.mktemp("entered")))
+    star.run(engine, islands="ab")
+    assert star.calls() == [["instantiate", "terminate", "free"]] * 2
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_failure_to_terminate_is_no_pass(star, engine):
+    assert "fmi2Terminate failed" in star.run(engine, expect=3, ends_with=3)
+
+
+@pytest.mark.parametrize(("status", "after"), [(2, ["free"]), (3, ["free"]), (4, [])])
+def test_a_failure_shows_the_units_words_and_a_fatal_one_is_its_last_call(star, status, after):
+    assert "valve 7 is stuck" in star.run(expect=3, fails_with=status)
+    assert star.calls() == [["instantiate", *after]]
+
+
+@pytest.mark.parametrize(
+    ("event", "name"),
+    [
+        ({"do": "load", "nodes": ["a/y"], "scale": 2}, "load_w[2]"),
+        ({"do": "trip", "nodes": ["a/z"]}, "min_a[3]"),
+        ({"do": "limit", "nodes": ["a/x"], "max_kw": 3}, "max_a[1]"),
+        ({"do": "line", "lines": [["a/x", "a/z"]]}, "closed[2]"),
+    ],
+)
+def test_no_event_is_dropped_for_being_in_force_at_the_first_step(star, event, name):
+    star.pack(load="unused")
+    assert f"the scenario changes {name}" in star.run(expect=3, events=[event | {"at": 0}])
+
+
+def test_a_fixed_parameter_gets_the_stated_value_and_no_other(star):
+    star.pack(role=FIXED, unit='unit="hW"')
+    step = {"at": 20, "do": "load", "nodes": ["a/y"], "scale": 2}
+    assert "changes load_w[2]" in star.run(expect=3, events=[step], watts=100)
+    assert star.shares() == {0.2}
+
+
+@pytest.mark.parametrize(("unit", "watts"), [("hW", 100), ("kW", 1000), ("W", 1)])
+def test_a_stated_unit_is_converted_whether_or_not_it_is_defined(star, unit, watts):
+    star.pack(unit=f'unit="{unit}"')
+    star.run(watts=watts)
+    assert star.shares() == {0.2}
+
+
+@pytest.mark.parametrize("unit", ["K", "pu"])
+def test_a_unit_of_something_else_is_refused(star, unit):
+    star.pack(unit=f'unit="{unit}"')
+    assert f"load_w[1] is in {unit}" in star.run(expect=3)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("pumps", 2.5), ("pumps", 0), ("pumps", 6), ("state_bytes", 2**32), ("derived[1]", 1.0)],
+)
+def test_a_start_value_that_the_unit_cannot_take_is_refused_by_name(star, name, value):
+    assert f"gives {value} to {name}" in star.run(expect=3, **{name: value})
+
+
+@pytest.mark.serial
+def test_a_state_too_large_for_a_snapshot_runs_live(star):
+    star.run("live", state_bytes=2.0e6)
+    assert star.shares() == {0.2}
+
+
+def test_a_sweep_is_not_resumed_with_another_export(star, shell):
+    star.write(plant=f"{shell.folder}/star.fmu:FMU")
+    words = "sweep", "star.toml", "--seeds", 1, "--no-figures", "--out", "swept"
+    shell(*words)
+    star.pack(load="unused")
+    shell(*words, expect=2)
