@@ -283,3 +283,33 @@ def test_a_process_that_is_ending_is_not_left_behind(tmp_path, monkeypatch):
 def test_check_refuses_a_program_that_is_not_built(shell):
     program = 'program=[{nodes=["isle/0"],command=["./program"]}]'
     assert "is it built?" in shell("check", "small.toml", "--set", program, expect=2).stderr
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("events", ["[]", '[{at=150,do="crash",nodes=["isle/0"]}]'])
+def test_a_wrong_answer_counts_though_its_node_has_ended(shell, events):
+    attach(shell, "while [ -e /proc/$PPID ]; do sleep 0.05; done; echo oops", "timeout_s = 60")
+    more = "--slowdown", 1, "--rounds", 190, "--set", f"event={events}"
+    assert "answered 'oops" in run(shell, "small.toml", "live", *more, expect=3)["error"]
+
+
+@pytest.mark.parametrize("policy", ["average", "cooperative"])
+def test_it_is_told_its_errors_under_any_policy(shell, policy):
+    attach(shell, "echo $rest > told")
+    run(shell, "small.toml", "virtual", "--policy", policy, "--rounds", 41)
+    told = map(float, (shell.folder / "told").read_text().split())
+    _, share, _, _, _, est_share, share_error, lift, lines, *rest = told
+    shares = [est_share, *rest[int(lines) + 1 :][3::4]]
+    assert (share_error, lift) == (pytest.approx(sum(shares) / len(shares) - share), 1)
+    assert share_error
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("path", [None, "mine"])
+def test_it_has_the_callers_python_path_and_no_other(shell, monkeypatch, engine, path):
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    if path:
+        monkeypatch.setenv("PYTHONPATH", path)
+    attach(shell, "echo ${PYTHONPATH-None} > seen")
+    run(shell, "small.toml", engine, "--rounds", 60)
+    assert (shell.folder / "seen").read_text() == f"{path}\n"

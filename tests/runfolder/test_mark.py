@@ -62,3 +62,11 @@ def test_a_virtual_run_is_named_by_what_it_follows_from(tmp_path):
         assert json.loads((tmp_path / name / "run.json").read_text())["run"] == marks[-1].run
     assert marks[0] == marks[1] and marks[0].version.startswith(gridsieve.__version__)
     assert difference(marks[0], marks[2]).startswith("another run")
+
+
+def test_before_a_run_each_host_must_have_the_files_that_another_has():
+    lacking = replace(OURS, run="")
+    having = replace(lacking, files={"table.csv": "11"})
+    assert "table.csv" in difference(lacking, having)
+    assert "table.csv" in difference(having, lacking)
+    assert difference(having, OURS) is None  # the run has made it

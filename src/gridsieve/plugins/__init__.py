@@ -7,8 +7,10 @@ from gridsieve.plugins.hosts import (
     needs_fork,
     needs_fresh,
     reached,
+    share,
     try_out,
 )
+from gridsieve.plugins.identity import named_files
 from gridsieve.plugins.loading import POLICIES, START_S, failure, files, load, policy, specs
 
 __all__ = [
@@ -20,10 +22,12 @@ __all__ = [
     "hosted",
     "hosting",
     "load",
+    "named_files",
     "needs_fork",
     "needs_fresh",
     "policy",
     "reached",
+    "share",
     "specs",
     "try_out",
 ]

@@ -4,6 +4,7 @@ A class runs in forks of the caller, so it has all that the caller has. A file r
 interpreters, so it has only what is on disk. No file ever runs in the caller's own process.
 """
 
+import gc
 import hashlib
 import os
 import sys
@@ -60,10 +61,12 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
     named = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
     untried = [] if _Process.has_loaded else [file for file in named if file in files(scenario)]
     meant: dict[str, Path] = {}
+    keeps = _Process.is_host
     for file in untried:
         with Helper(_be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
-                found = helper.call(_imports_of, named[file], timeout_s=START_S)
+                keeps &= helper.call(_survives_a_fork, named[file], timeout_s=START_S)
+                found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
                 _reached[Path(file)] = found
                 if file == untried[-1]:
@@ -71,9 +74,18 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
             except Ended as ended:
                 words = f"plug-in {named[file]} {ended.how} while it was being loaded"
                 raise SimulatorError(words) from None
-    if _Process.is_host or not untried:
+    if keeps or not untried:
         check(scenario)
-        _Process.has_loaded = _Process.is_host
+        _Process.has_loaded = keeps
+
+
+def share(spec: str) -> None:
+    """Load a file for all later forks of this process, unless each must load it for itself."""
+    if ":" in spec and not classes.is_spec(spec):
+        with Helper(_be_silent) as helper:
+            survives = helper.call(_survives_a_fork, spec)
+        if survives:
+            load(spec, object)
 
 
 def _be_silent() -> None:
@@ -83,9 +95,16 @@ def _be_silent() -> None:
         setattr(sys, name, os.fdopen(null, "w"))
 
 
-def _imports_of(spec: str) -> dict[str, Path]:
+def _survives_a_fork(spec: str) -> bool:
+    """Load it. Forks would share the files that it leaves open, and lack its threads."""
+    before = _held()
     load(spec, object)
-    return imports.local_imports(Path(spec.rpartition(":")[0]).resolve())
+    gc.collect()
+    return _held() <= before
+
+
+def _held() -> set[Path]:
+    return {Path.cwd(), *Path("/proc/self/fd").iterdir(), *Path("/proc/self/task").iterdir()}
 
 
 def _refuse_namesakes(spec: str, found: dict[str, Path], meant: dict[str, Path]) -> None:
@@ -121,13 +140,14 @@ def hosted(scenario: Scenario, function: Callable[..., Result], *arguments: obje
     """Call a function that runs the scenario, in a process that keeps its files loaded.
 
     That saves loading them for each of many short runs. The host stays until this thread needs
-    other files, or leaves `hosting`.
+    other files, or leaves `hosting`. The function may change its folder, for programs too.
     """
-    if _Process.is_host or needs_fork(scenario) or not (needed := files(scenario)):
+    needed = files(scenario)
+    if _Process.is_host or needs_fork(scenario) or not (needed or scenario.programs):
         return function(*arguments)
     if _kept.helper is None or _kept.files != needed or _kept.helper.process.poll() is not None:
         _dismiss()
-        _kept.helper, _kept.files = Helper(_be_host, fresh=needs_fresh(scenario)), needed
+        _kept.helper, _kept.files = Helper(_be_host, fresh=not processes.is_claimed()), needed
     return _kept.helper.call(function, *arguments)
 
 

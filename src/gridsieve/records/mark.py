@@ -12,6 +12,7 @@ class Mark(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     law: int = 0  # the number of the law under which its controllers made their proofs
     plug_ins: dict[str, str] = {}  # the digest of each one's code, by ``file.py:Class``
     secret: str = ""  # a check value, which does not give the secret away
+    files: dict[str, str] = {}  # the digests of programs and data, by the word that names each
 
 
 def difference(ours: Mark, theirs: Mark) -> str | None:
@@ -28,6 +29,14 @@ def difference(ours: Mark, theirs: Mark) -> str | None:
     for name, digest in ours.plug_ins.items():
         if _differ(digest, theirs.plug_ins.get(name)):
             return f"another version of the plug-in {name}"
+    for name, digest in theirs.files.items():
+        if _differ(digest, ours.files.get(name)):
+            return f"another version of the file {name}"
+        if ours.version and not ours.run and name not in ours.files:
+            return f"the file {name}, which is missing on the host that joins"
+    if theirs.version and not (ours.run or theirs.run):  # later, the run may have made it
+        for name in ours.files.keys() - theirs.files.keys():
+            return f"no file {name}"
     if _differ(ours.secret, theirs.secret):
         return "another secret"
     return None

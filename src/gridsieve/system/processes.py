@@ -9,6 +9,11 @@ from pathlib import Path
 
 _CLOSE_ON_EXEC = 1
 _CREDENTIALS = struct.Struct("iII")  # process, user, group
+# PYTHONPATH would be handed on to the user's programs, and come before their own packages.
+_PATH = "GRIDSIEVE_IMPORT_PATH"
+_TAKE_PATH = (
+    f"import os, sys; sys.path[:0] = filter(None, os.environ.pop('{_PATH}', '').split(':'))"
+)
 
 _claimed = False
 
@@ -25,15 +30,15 @@ def is_claimed() -> bool:
 
 def python(module: str, interpreter: str = sys.executable) -> list[str]:
     """The command that runs a module's ``main``. -P keeps the user's folder off the path."""
-    return [interpreter, "-P", "-c", f"from {module} import main; main()"]
+    options = ["-P", "-B"] if sys.dont_write_bytecode else ["-P"]
+    return [interpreter, *options, "-c", f"{_TAKE_PATH}; from {module} import main; main()"]
 
 
 def environment() -> dict[str, str]:
-    """This process's own, so that another interpreter finds the same modules as this one."""
+    """This process's own, so that the `python` command finds the same modules as this one."""
     paths = [str(Path(__file__).parents[2]), *filter(None, sys.path)]
     ordered = sorted(dict.fromkeys(paths), key=lambda path: (sys.path + paths).index(path))
-    bytecode = {"PYTHONDONTWRITEBYTECODE": "1"} if sys.dont_write_bytecode else {}
-    return {**os.environ, **bytecode, "PYTHONPATH": os.pathsep.join(ordered)}
+    return {**os.environ, _PATH: os.pathsep.join(map(os.path.abspath, ordered))}
 
 
 def import_path() -> list[str]:

@@ -316,3 +316,25 @@ def test_a_worker_that_lacks_an_input_refuses(shell, lenient, lost):
 
 def test_a_worker_that_was_started_elsewhere_works_in_the_sweeps_folder(shell, lenient):
     assert trial.attempt_elsewhere(lenient, shell.folder).false_alarms > 0
+
+
+def attempt_from_afar(shell, monkeypatch, given):
+    monkeypatch.chdir(shell.folder)
+    with plugins.hosting():
+        plan = SweepPlan("small.toml", 1, {}, {"rounds": 20, **given}, print, False)
+        job = plan.job(plan.cells()[0])
+    monkeypatch.chdir(shell.folder.parent)
+    return trial.attempt_elsewhere(job, shell.folder)
+
+
+def test_a_program_runs_in_the_sweeps_folder_and_the_worker_stays_in_its_own(shell, monkeypatch):
+    script = "read _; [ -e small.toml ] && echo ready && while read at _; do echo $at 1; done"
+    program = {"nodes": ["isle/0"], "command": ["sh", "-c", script]}
+    assert attempt_from_afar(shell, monkeypatch, {"program": [program]}).error is None
+    assert shell.folder.parent.samefile(".")
+
+
+def test_a_policy_that_no_island_uses_need_not_travel(shell, monkeypatch):
+    (shell.folder / "mine.py").write_text(STALLING)
+    given = {"control.policy": "mine.py:Mine", "island.policy": "screened"}
+    assert attempt_from_afar(shell, monkeypatch, given).error is None

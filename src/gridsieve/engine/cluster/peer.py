@@ -96,7 +96,7 @@ class Cluster(Peers):
                 raise NewRunCalled from None
             raise
         self._file = past.file
-        self._caller.mark = msgspec.structs.replace(self._caller.mark, run=past.run)
+        self._caller.mark = msgspec.structs.replace(part.mark(None), run=past.run)
         self._exits = ExitStack()
         self._until_release = ExitStack()  # the work that has no point once the logs are collected
         self._chair: Chair | None = None

@@ -121,6 +121,9 @@ def recall(part: Part, out: Path, digest: str) -> Past:
     file = PartFile(part.folder)
     saved = file.saved
     marks = [sources.mark_of(folder) for folder in dict.fromkeys([out.absolute(), part.folder])]
+    if began := next(filter(None, [saved and saved.mark, *marks]), None):
+        # Any other file has been made since, and so is the run's output.
+        part.files = {name: part.files.get(name, "missing") for name in began.files}
     own = part.mark(saved.terms.nonce if saved else None)
     other = next(filter(None, (difference(own, mark) for mark in marks if mark)), None)
     if saved is not None:

@@ -48,6 +48,7 @@ class RemoteConfig(msgspec.Struct):
     scenario: Scenario | None = None  # None: only offer the log
     slowdown: float | None = None
     run: str = ""  # whose log to offer, if host 0 knows
+    folder: Path = msgspec.field(default_factory=Path.cwd)  # host 0's, for the user's code
 
 
 class _Remote:
@@ -217,6 +218,8 @@ def main() -> None:
     Thread(target=end_with_input, daemon=True).start()
     out, hosts, secret = config.out, config.hosts, config.secret
     try:
+        if config.scenario is not None and os.access(config.folder, os.X_OK):
+            os.chdir(config.folder)
         with _output_kept():
             if config.scenario is None:
                 commands.collect(out, hosts, None, secret=secret, run=config.run)

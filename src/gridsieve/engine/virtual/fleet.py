@@ -53,7 +53,8 @@ def run(
     the round, sender, receiver and bytes of each datagram that gets through the weather.
     """
     files = {path.name: path.read_bytes() for path in manifest.scenario_files(out)}
-    mark = Mark(version=version(), law=LAW, plug_ins=plugins.digests(plugins.specs(scenario)))
+    plug_ins = plugins.digests(plugins.specs(scenario))
+    mark = Mark(version=version(), law=LAW, plug_ins=plug_ins, files=plugins.named_files(scenario))
     # Named by all that its records follow from, so that a seed gives the same run.json too.
     name = hashlib.sha256(msgspec.msgpack.encode([files, mark])).hexdigest()
     mark = msgspec.structs.replace(mark, run=log.run_id(name).hex())
@@ -62,7 +63,7 @@ def run(
         scenario,
         split(scenario),
         event_numbers(scenario),
-        out,
+        out.absolute(),  # the user's code may change a worker's folder
         files,
         name,
         mark,

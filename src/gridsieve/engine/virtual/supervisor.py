@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import chdir, contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
 from subprocess import TimeoutExpired
@@ -57,7 +57,8 @@ def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
     while (number := pipe.recv()) is not None:
         signal.signal(_GIVE_UP, partial(watcher.give_up, job.parts[number]))
         try:
-            run_island(job, number, watcher, watcher.position if job.foreign else None)
+            with chdir(os.curdir):  # so that each island's code starts in the same folder
+                run_island(job, number, watcher, watcher.position if job.foreign else None)
             pipe.send(("done",))
         except Exception as error:
             pipe.send(("raised", portable(error)))

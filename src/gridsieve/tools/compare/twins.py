@@ -26,7 +26,6 @@ _CLASS: Final = (
     "{} is a live run of a class, whose globals may have changed since. "
     "So both sides were run again, and these figures are not that folder's."
 )
-_PROGRAM: Final = "So does any edit to its programs since then, which no record shows."
 
 
 class Twins(NamedTuple):
@@ -65,7 +64,7 @@ class Twins(NamedTuple):
         if live and plugins.needs_fork(self.attacked):
             return [made(self.attacked, FOLDERS[0]), twin], [_CLASS.format(stored.folder)]
         if live and _has_todays_mark(stored):
-            return [stored, twin], [_LIVE, *[_PROGRAM] * bool(self.attacked.programs)]
+            return [stored, twin], [_LIVE]
         users_code = plugins.specs(self.attacked) or self.attacked.programs
         if not users_code and _has_todays_mark(stored):
             return [stored, twin], []
@@ -84,5 +83,11 @@ class Twins(NamedTuple):
 def _has_todays_mark(run: api.Run) -> bool:
     mark = hosts.read(run.folder, []).mark
     load_plug_ins(run.scenario)  # one may add to the import path
-    today = Mark(version=build(), plug_ins=plugins.digests(plugins.specs(run.scenario)))
-    return mark is not None and bool(mark.version) and difference(today, mark) is None
+    if mark is None or not mark.version:
+        return False
+    plug_ins, files = (
+        plugins.digests(plugins.specs(run.scenario)),
+        plugins.named_files(run.scenario),
+    )
+    today = Mark(run=mark.run, version=build(), plug_ins=plug_ins, files=files)
+    return difference(today, mark) is None

@@ -17,21 +17,14 @@ import msgspec
 from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.plugins.identity import file_digests, named_data, program_digests, words_in
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, settings
 from gridsieve.scenario.files import plain
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.system.version import build
-from gridsieve.tools.sweep.trial import (
-    RunFigures,
-    SweepJob,
-    data_digests,
-    digests,
-    named_data,
-    program_digests,
-    words_in,
-)
+from gridsieve.tools.sweep.trial import RunFigures, SweepJob
 
 FORMAT = 2
 MOST_VARIANTS = 1_000
@@ -87,7 +80,7 @@ class SweepPlan:
         notes: list[str] = []
         for index in sorted(range(len(self.variants)), key=self._plug_ins_of):
             scenario, reached = self._first_that_runs(self.variants[index], seeds, notes.append)
-            data, programs = data_digests(scenario), program_digests(scenario)
+            data, programs = file_digests(named_data(scenario)), program_digests(scenario)
             self._data |= data
             self._programs |= programs
             for file, digest in (data | programs).items():
@@ -115,6 +108,7 @@ class SweepPlan:
     def _watch(self, file: str, modules: dict[str, Path]) -> None:
         """A plug-in that has just been loaded, and the local modules that it imports."""
         self._plug_ins[file], self._imports[file] = read_bytes(Path(file)), {}
+        self._inputs.add(Path(file), hashlib.sha256(self._plug_ins[file]).hexdigest())
         for name, path in modules.items():
             self._imports[file][name] = hashlib.sha256(read_bytes(path)).hexdigest()
             self._inputs.add(path, self._imports[file][name])
@@ -176,7 +170,7 @@ class SweepPlan:
         Only a run can tell which file its code means, once that has edited the path.
         """
         told = {entry for outcome in outcomes for entry in outcome.imported.items()}
-        here = digests({file for file, _ in told})
+        here = file_digests({file for file, _ in told})
         for file, digest in sorted(told):
             if {self._imported.setdefault(file, digest), here.get(file, digest)} != {digest}:
                 return file

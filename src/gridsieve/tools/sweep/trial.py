@@ -3,7 +3,7 @@
 import hashlib
 import os
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from itertools import filterfalse
@@ -16,6 +16,7 @@ from msgspec import Struct, json, structs
 from gridsieve import plugins
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import imports
+from gridsieve.plugins.identity import file_digests, program_digests
 from gridsieve.scenario import Scenario
 from gridsieve.system import folders
 from gridsieve.system.version import build
@@ -131,39 +132,6 @@ class RunFigures(Struct, kw_only=True):
         )
 
 
-def program_digests(scenario: Scenario) -> dict[str, str]:
-    """Of each file that a program's command names. These do not travel with a job."""
-    words = {word for program in scenario.programs for word in program.command}
-    return digests(filter(os.path.isabs, words))
-
-
-def data_digests(scenario: Scenario) -> dict[str, str]:
-    """The same for each file that an option names."""
-    return digests(named_data(scenario))
-
-
-def named_data(scenario: Scenario) -> list[str]:
-    """The paths that a plug-in may make of its options: in the working folder, or beside itself."""
-    options = [scenario.control_of(island).options for island in scenario.islands]
-    options += [island.plant_options for island in scenario.islands]
-    words = list(words_in([options, [event.options for event in scenario.events]]))
-    places = ["", *map(os.path.dirname, plugins.files(scenario))] if plugins.specs(scenario) else []
-    return [os.path.join(folder, word) for folder in places for word in words if word]
-
-
-def words_in(value: object) -> Iterator[str]:
-    if isinstance(value, str):
-        yield value
-    elif isinstance(value, Mapping | list | tuple):
-        for item in value.values() if isinstance(value, Mapping) else value:
-            yield from words_in(item)
-
-
-def digests(words: Iterable[str]) -> dict[str, str]:
-    files = filter(os.path.isfile, sorted(words))
-    return {file: hashlib.sha256(Path(file).read_bytes()).hexdigest() for file in files}
-
-
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     return plugins.hosted(job.scenario, _witnessed, job, scratch)
@@ -206,7 +174,7 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
 
     def moved(spec: str) -> str:
         file, _, name = spec.rpartition(":")
-        return f"{copies[file]}:{name}" if file else spec
+        return f"{copies[file]}:{name}" if file in copies else spec
 
     scenario = deepcopy(job.scenario)
     scenario.control.policy = moved(scenario.control.policy)
@@ -215,15 +183,19 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
         island.plant = island.plant and moved(island.plant)
     for event in scenario.events:
         event.attack = event.attack and moved(event.attack)
-    return plugins.hosted(scenario, _as_at_home, job._replace(scenario=scenario), scratch)
+    return plugins.hosted(
+        scenario, _as_at_home, job._replace(scenario=scenario), scratch.absolute()
+    )
 
 
 def _as_at_home(job: SweepJob, scratch: Path) -> RunFigures:
     """A plug-in may pass over a file or a module that it does not find, and give other results."""
-    if job.plug_ins and os.path.isdir(job.folder):  # this process is theirs alone
+    if (job.plug_ins or job.scenario.programs) and os.path.isdir(
+        job.folder
+    ):  # this process is theirs alone
         os.chdir(job.folder)
     for file, digest in job.data.items():
-        _require(f"{file}, which an option names", digests([file]).get(file), digest)
+        _require(f"{file}, which an option names", file_digests([file]).get(file), digest)
     for folder in filterfalse(os.path.isdir, job.data_folders):
         raise InputError(f"a worker lacks the folder {folder}, which an option names")
     figures = _witnessed(job, scratch)
@@ -231,7 +203,7 @@ def _as_at_home(job: SweepJob, scratch: Path) -> RunFigures:
     near = {name: path for modules in reached for name, path in modules.items()}
     for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
         file = str(near.get(name) or imports.origin(name))
-        _require(f"{name}, which a plug-in imports", digests([file]).get(file), digest)
+        _require(f"{name}, which a plug-in imports", file_digests([file]).get(file), digest)
     return figures
 
 

@@ -16,12 +16,13 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks, kernel
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
-from gridsieve.system import threads
+from gridsieve.system import processes, threads
 from gridsieve.system.children import die_with
 
 
 def main() -> None:
     """The arguments are the launcher's process id and a descriptor that holds the plan."""
+    processes.claim_interpreter()
     _start(int(sys.argv[1]), int(sys.argv[2]))
 
 
@@ -48,8 +49,8 @@ def _start(launcher: int, planned: int) -> None:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path
     for scenario in plan.scenarios:
-        with suppress(Exception):  # to share what it imports; each worker reports its own failure
-            plugins.policy(scenario)
+        with suppress(Exception):  # each worker reports its own failure
+            plugins.share(scenario.control.policy)
     kept = sorted(kernel.open_descriptors() - {*plan.descriptors()})
     plan.key_tables.lend()
     footprint.gather_code()

@@ -121,6 +121,9 @@ def go_first() -> None:
 
 
 def calm(part: Scenario) -> Scenario:
+    """For throwaway nodes. None of the user's code sees their made-up rounds."""
+    if ":" in part.control.policy:
+        part = replace(part, control=replace(part.control, policy="screened", options={}))
     return replace(part, events=[], programs=[], rounds=WARM_UP_ROUNDS)
 
 

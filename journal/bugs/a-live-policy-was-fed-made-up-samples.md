@@ -1,0 +1,11 @@
+# A live run fed a policy made-up samples, and blamed it
+
+Found by a model that tested 8f5c3ec1. A policy that divided by its current failed before round 0, on samples of 0 A.
+
+**Cause.** The throwaway nodes of the warm-up had the user's policy.
+
+**Fix.** They have `screened`.
+
+**Test.** `test_a_policy_is_made_once_at_each_start`.
+
+**Cost.** The warm-up neither measures the user's policy nor takes its page faults. So the slowdown that it advises, or chooses for a rig, leaves a policy out, as it did a program. A test that burned time in the warm-up through a policy showed that.

@@ -1,0 +1,11 @@
+# Forks shared a plug-in's open files, and lacked its threads
+
+Found by a model that tested 8f5c3ec1. `np.load` at the top of a policy's file gave `BadZipFile` live, and spoiled a sweep's later runs.
+
+**Cause.** The file was loaded once, and controllers and runs were forked from that.
+
+**Fix.** A trial load shows whether it leaves a descriptor or a thread, or changes the folder. If so, each controller and each run loads it. A restart's process does so before its round is due.
+
+**Test.** `test_each_live_controller_has_what_the_file_opened_or_started` and the next.
+
+**Cost.** A live run loads a policy's file once more. Loading every file in every controller would be simpler, but would give each a copy of a model that they can share.

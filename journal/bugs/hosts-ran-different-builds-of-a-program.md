@@ -1,0 +1,11 @@
+# Hosts ran different builds of a program
+
+Found by a model that tested 8f5c3ec1. A gate passed a broken build, as the node's host still had the one before.
+
+**Cause.** The run's mark had the digests of plug-ins only.
+
+**Fix.** It also has those of the files that commands and options name, from the code that sweeps use. A host that differs, or lacks one, is refused by the file's name.
+
+**Test.** tests/engine/cluster/test_same_files.py.
+
+**Cost.** An interpreter in a command must be the same build everywhere. A log that an option names looks like data if it is there at the start, and then bars a rejoin. One that the run makes does not.

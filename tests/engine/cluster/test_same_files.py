@@ -1,0 +1,53 @@
+"""All hosts of a run have the same programs, and the same data for its plug-ins."""
+
+import pytest
+from live_rigs import ENDLESS, scenario
+
+from gridsieve.engine.live import operator
+
+pytestmark = pytest.mark.serial
+
+PROGRAM = "#!/bin/sh\nread _; echo ready; while read round _ now _; do echo $round $now; done\n"
+POLICY = """
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        print(site.name, file=open(options["log"], "a"))
+"""
+OPTIONS = (
+    *("--spread", "--policy", "mine.py:Mine"),
+    *("--set", 'control.options={table="table.csv",log="log.txt"}'),
+    *("--set", 'program=[{nodes=["isle-0/1"],command=["./firmware"]}]'),
+)
+
+
+def test_a_host_with_other_files_is_refused_but_not_for_those_that_the_run_made(
+    part, write, tmp_path
+):
+    write("open_ended = true\n" + scenario(ENDLESS))
+
+    def restore():
+        for name, text in {"firmware": PROGRAM, "mine.py": POLICY, "table.csv": "1"}.items():
+            (tmp_path / name).write_text(text)
+            (tmp_path / name).chmod(0o755)
+
+    def assert_refused(words):
+        for out in (second.out.name, "empty"):
+            refused = part(1, 2, *OPTIONS, out=out)
+            assert refused.process.wait(30) == 2 and words in refused.text
+        restore()
+
+    restore()
+    first, second = (part(index, 2, *OPTIONS) for index in range(2))
+    first.reach(20)
+    second.kill(first)
+    for name in ("firmware", "table.csv"):
+        (tmp_path / name).write_text(PROGRAM + "# edited")
+        assert_refused(name)
+    (tmp_path / "table.csv").unlink()
+    assert_refused("table.csv")
+    part(1, 2, *OPTIONS).says("started")
+    operator.stop(first.out)
+    first.ends(0, 1)

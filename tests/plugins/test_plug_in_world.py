@@ -1,0 +1,92 @@
+"""The user's code sees the same world on each engine, and on each host."""
+
+import sys
+
+import pytest
+from machine_share import free_port
+
+import gridsieve
+from gridsieve.control.baselines import Average
+from gridsieve.control.neighbor import FAULTY, Finding
+
+ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
+RUN = "run", "small.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine", "--rounds", 120
+CRASH = "--set", 'event=[{at=30,until=60,do="crash",nodes=["isle/1"]}]'
+POLICY = """
+import os
+from concurrent.futures import ThreadPoolExecutor
+from gridsieve.control.screened import Screened
+{top}
+
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        {start}
+"""
+HOLDINGS = {
+    "file": (
+        "FILE, READ = open(__file__), []",
+        "READ.append(FILE.read()); assert READ[0]",
+    ),
+    "thread": (
+        "POOL = ThreadPoolExecutor(1); POOL.submit(int).result()",
+        "POOL.submit(int).result(10)",
+    ),
+}
+
+
+def write(shell, top="", start="pass"):
+    (shell.folder / "mine.py").write_text(POLICY.format(top=top, start=start))
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_policy_is_made_once_at_each_start(shell, engine):
+    write(shell, start="open('starts', 'ab', 0).write(b'%d' % site.index)")
+    shell(*RUN, *CRASH, "--engine", engine)
+    assert sorted((shell.folder / "starts").read_text()) == list("0112345")
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("held", HOLDINGS)
+def test_each_live_controller_has_what_the_file_opened_or_started(shell, held):
+    write(shell, *HOLDINGS[held])
+    shell(*RUN, *CRASH)
+
+
+@pytest.mark.parametrize("held", HOLDINGS)
+def test_so_has_each_run_of_a_sweep(shell, held):
+    write(shell, *HOLDINGS[held])
+    shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", 3, "--workers", 1, "--no-figures")
+
+
+def test_a_plug_in_that_changes_its_folder_does_not_move_the_run(shell):
+    (shell.folder / "away").mkdir()
+    write(shell, start=f"os.chdir({str(shell.folder / 'away')!r})")
+    shell(*RUN, "--engine", "virtual")
+    assert not any((shell.folder / "away").iterdir())
+
+
+@pytest.mark.serial
+def test_a_part_that_ssh_starts_works_in_the_first_hosts_folder(shell, monkeypatch):
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "shared by these two hosts")
+    (shell.folder / "home").mkdir()
+    login = "import os, sys; os.chdir('home'); os.execlp('sh', 'sh', '-c', sys.argv[-1])"
+    (shell.folder / "login.py").write_text(login)
+    write(shell, start="open('small.toml').close()")
+    hosts = "--hosts", "127.0.0.1,127.0.0.2", "--spread", "--port", free_port()
+    shell(*RUN, *hosts, "--ssh", f"{sys.executable} login.py")
+
+
+class DroopLine(Average):
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        miss = sent.voltage + self.site.grid.droop * sent.share - sent.reference
+        return Finding(FAULTY, "off its droop line") if abs(miss) > 0.02 else None
+
+
+def test_the_reference_that_a_detector_gets_does_not_follow_a_broken_sensor(shell):
+    fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.04}
+    given = {"rounds": 600, "event": [{"at": 300, "nodes": ["isle/2"], **fault}]}
+    scenario = gridsieve.load(shell.folder / "small.toml", policy=DroopLine, overrides=given)
+    marks = gridsieve.run(scenario, engine="virtual", report=False).frame("verdicts")
+    assert {*marks.query("verdict == 'faulty'").subject} == {"isle/2"}
