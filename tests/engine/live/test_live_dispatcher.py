@@ -26,11 +26,11 @@ MODEL = replace(scenarios.loads(scenario(9000, islands=2, controllers=8)), round
 ALONE = Peers().rounds, Peers().posted
 
 
-def dispatcher(folder, host, hosts=2, **options):
+def dispatcher(folder, host, hosts=2, model=MODEL, **options):
     """The wall clock is in the middle of round 5000."""
     names = [f"127.0.0.{at + 1}" for at in range(hosts)]
-    part = Part(MODEL, folder, host=host, names=names, addresses=names, **options)
-    own, epoch = Dispatcher(MODEL, host, len(names)), time.monotonic() - 5000.5 * 3600
+    part = Part(model, folder, host=host, names=names, addresses=names, **options)
+    own, epoch = Dispatcher(model, host, len(names)), time.monotonic() - 5000.5 * 3600
     own.timetable = Timetable(part, 3600.0, epoch)
     return own
 
@@ -75,6 +75,14 @@ def test_a_silent_host_is_taken_to_be_with_its_cell_or_else_on_time(tmp_path, sp
     own = dispatcher(tmp_path, 0, 3, spread=spread)
     event = '{do = "load", island = "isle-1", scale = 1.1}'
     assert own._issue(event, lambda hosts: dict.fromkeys(hosts - {1}, 1000.0)).event.at == at
+
+
+@pytest.mark.parametrize(("other", "at"), [("isle-1/1", 1050), ("isle-0/0", 4050)])
+def test_a_reinstatement_goes_by_every_cell_of_a_hijack_that_it_ends(tmp_path, other, at):
+    lie = Event(at=50, do="hijack", nodes=["isle-1/0", other], attack="constant", share=0.0)
+    own = dispatcher(tmp_path, 2, 3, replace(MODEL, events=[lie]))
+    order = own._issue('{do = "reinstate", nodes = ["isle-1/0"]}', lambda _: {0: 4000, 1: 1000})
+    assert order.event.at == at
 
 
 @pytest.mark.parametrize(("island", "end"), [("isle-1", 5061), ("isle-0", 1050)])

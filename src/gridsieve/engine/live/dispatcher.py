@@ -210,8 +210,9 @@ class Dispatcher:
             least = math.floor(min(rounds.values()))
             self._checker.forget_before(least, timetable.islands(hosts - silent))
             event = self._checker.check(table, at)
-            if not timetable.hosts(event) <= hosts:
-                hosts |= timetable.hosts(event)
+            touched = hosts.union(*map(timetable.hosts, [event, *self._checker.ended_by(event)]))
+            if touched != hosts:
+                hosts = touched
                 continue
             spent = max(0, self._soonest(self._rounds_of(hosts, silent, ask)) - soonest)
             with self.changing() as book:

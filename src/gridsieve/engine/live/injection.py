@@ -52,6 +52,12 @@ class Checker:
         except InputError:  # its words may name an event by its index in the whole list
             return self._check(table, at, self.agenda.events)
 
+    def ended_by(self, event: Event) -> list[Event]:
+        """The hijacks that it cuts short. Each begins anew for its other nodes, on any island."""
+        hijacks = (one for one in self._relevant.values() if one.do == "hijack")
+        is_order = event.do == "reinstate"
+        return [one for one in hijacks if is_order and scenarios.cut_short(one, event, ())]
+
     def _check(self, table: str, at: int, others: list[Event]) -> Event:
         scenario = replace(self._scenario, events=others)
         event = scenarios.read_event(table, scenario, at)
