@@ -196,3 +196,20 @@ def test_a_host_that_rejoins_after_its_last_round_passes_a_stop_on(part, write, 
     for command in first, second:
         command.ends(0)
     assert first.manifest["island_rounds"]["isle-1"] < APART
+
+
+def test_a_lagging_host_that_restarts_after_a_stop_runs_until_its_event_has_begun(part, write):
+    write(OPEN)
+    first, second = (part(index, 2) for index in range(2))
+    logs = Logs(first)
+    wait_for(lambda: logs[1] > 20)
+    second.others()[0].suspend()
+    wait_for(lambda: logs[0] > logs[1] + 4 * APART)
+    both = {"do": "load", "nodes": ["isle-0/1", "isle-1/1"], "scale": 1.1}
+    at = operator.inject(first.out, both).event.at
+    operator.stop(first.out)
+    wait_for(lambda: logs.has_ended(0))
+    second.kill(first)
+    for command in first, part(1, 2):
+        command.ends(0)
+    assert at in first.rounds_of("isle-1/1")

@@ -60,6 +60,26 @@ def test_a_run_outlasts_its_judge(start, write, fate):
     assert_judged_as_it_ran(run)
 
 
+STOPS_AT_THE_END = """
+import os, signal
+from gridsieve.gathering.follower import Follower
+real = Follower.close
+def close(*words):
+    if "judge" in open("/proc/self/comm").read():
+        os.kill(os.getpid(), signal.SIGSTOP)
+    return real(*words)
+Follower.close = close
+"""
+
+
+def test_a_judge_that_is_stopped_after_its_first_answer_holds_up_no_verdict(start, write, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(STOPS_AT_THE_END)
+    write(scenario(60, hijack(20, "isle-0/0")))
+    run = start("out", env={"PYTHONPATH": str(tmp_path)})
+    run.ends(0)
+    assert_judged_as_it_ran(run)
+
+
 def test_host_0_is_told_what_breaks_on_another_host(part, write):
     weak = '[[island]]\nname = "weak"\ncontrollers = 4\ndegree = [3, 3]\npolicy = "average"\n'
     write(scenario(ENDLESS, hijack(20, "weak/0")).replace("round_ms = 20", "round_ms = 5") + weak)

@@ -17,6 +17,14 @@ def slow(*words):
 os.eventfd_write = slow
 """
 
+# A restarted controller loses its core once it has read the round in which it is back.
+PREEMPTED_WHEN_READY = """
+import time
+from gridsieve.engine.live.processes import controller_worker
+made = controller_worker.Restarting
+controller_worker.Restarting = lambda *words: time.sleep(0.4 * ("ready" in words)) or made(*words)
+"""
+
 SLOW_BIRTH = """
 import time
 from gridsieve.engine.live.processes import forks
@@ -34,13 +42,14 @@ def patched(tmp_path):
     return patched
 
 
-def test_a_restart_is_dated_before_its_first_row(start, write, patched):
+@pytest.mark.parametrize("mishap", [PREEMPTED, PREEMPTED_WHEN_READY], ids=["server", "controller"])
+def test_a_restart_is_dated_before_its_first_row(start, write, patched, mishap):
     crash = {"at": 60, "until": 80, "do": "crash", "nodes": [A]}
     write(scenario(200, hijack(20, "isle-0/0"), crash))
-    run = start("out", env=patched(PREEMPTED))
+    run = start("out", env=patched(mishap))
     run.ends(0)
     (hit,) = run.rows("events", do="crash")
-    assert hit["until"] == min(round for round in run.rounds_of(A) if round > 60)
+    assert min(round for round in run.rounds_of(A) if round > 60) - hit["until"] in (0, 1)
 
 
 def test_time_waits_for_restarts_that_take_longer_than_their_period(start, write, patched):

@@ -155,7 +155,7 @@ class Dispatcher:
                 end = timetable.ahead(round)
             if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
                 end = min(end, self._mates_end)
-            return max(min(end, self._rounds), self._least_end())
+            return max(min(end, self._rounds), self.least_end())
 
     def end_with_mates(self, end: int) -> None:
         """Hosts of a cell that is behind hear of a stop in different rounds. The first decides."""
@@ -270,7 +270,7 @@ class Dispatcher:
     def _soonest(self, rounds: dict[int, float]) -> int:
         return self._time().ahead(min(max(rounds.values()), self._rounds))
 
-    def _least_end(self) -> int:
+    def least_end(self) -> int:
         """It lets each known event begin, even one that was heard of after the stop."""
         return min(self._last_start(self._time().together) + 1, self._rounds)
 
@@ -341,5 +341,5 @@ class Dispatcher:
         now = max(clock.first, math.ceil(clock.front()))
         if (end := max(self.end(float(now)), now)) < clock.end:
             clock.set_end(end)
-        elif self.book.stop is not None and self._least_end() > clock.end:
-            clock.put_off_end(self._least_end())
+        elif self.book.stop is not None and self.least_end() > clock.end:
+            clock.put_off_end(self.least_end())

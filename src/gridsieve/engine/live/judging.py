@@ -110,13 +110,16 @@ class LocalJudge:
 
     def _ask(self, method: Callable[..., object], arguments: object) -> Any:
         """Other programs can keep the idle thread from ever ending its step. So the first answer
-        is awaited for only as long as it would take to do all its work again."""
+        is awaited for only as long as it would take to do all its work again. Later ones are
+        awaited unless the process has been stopped."""
         pipe, first, self._following = self._child.pipe, self._following, False
         pipe.send((method, arguments))
-        while not first or pipe.poll(_LEAST_PATIENCE_S + self._cpu_s / pools.cores()):
-            if not isinstance(answer := pipe.recv(), _News):
-                return answer
-        raise TimeoutError
+        while True:
+            if pipe.poll(_LEAST_PATIENCE_S + self._cpu_s / pools.cores()):
+                if not isinstance(answer := pipe.recv(), _News):
+                    return answer
+            elif first or kernel.state(self._child.process.pid) == "T":
+                raise TimeoutError
 
 
 def _serve(new: Callable[[], Follower], part: Part, pipe: Connection) -> None:

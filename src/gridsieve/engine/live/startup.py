@@ -280,11 +280,15 @@ class Startup:
         """Learn the orders, and where this host left off. None: its cell has no rounds left."""
         self._peers.catch_up()
         due, dispatcher = self._due(), self._dispatcher
-        may_be_behind = self._part.waits and dispatcher.book.stop is None
-        if due == math.inf or (due > dispatcher.end(due) and not may_be_behind):
+        part, end = self._part, self._part.scenario.rounds
+        if due == math.inf:
             return None
-        part = self._part
+        if due > dispatcher.end(due):  # so only a cell that is behind can have rounds left
+            if dispatcher.book.stop is not None:
+                end = dispatcher.least_end() - 1
+            if not (part.waits and end):
+                return None
         segments = map(log.decode, self._peers.earlier_log(self._held, part.host))
         past = Past.read(segments, len(part.layout.islands_on(part.host)), part.period())
         past = self._with_cells_lag(past)
-        return past if past.reached(due) <= part.scenario.rounds else None
+        return past if past.reached(due) <= end else None
