@@ -1,6 +1,7 @@
 """Real runs of controllers that are wrong on purpose."""
 
 import pytest
+from judge_flaws import Aloof, Boastful, Forgetful, Oblivious, Pretentious, Silent
 from judge_rigs import broken, event, island, record
 
 from gridsieve.control.controller import Controller
@@ -8,69 +9,6 @@ from gridsieve.control.controller import Controller
 LIE = event(210, "hijack", "i/0", attack="constant", share=3.0)
 RESTART = event(240, "crash", "i/1", until=260)
 CUT = event(240, "cut", "i/3")
-
-
-class Forgetful(Controller):
-    """Starts afresh, whatever its store holds."""
-
-    def __init__(self, site, keys, policy, incarnation, setpoint, notices):
-        super().__init__(site, keys, policy, incarnation, None, [])
-
-
-class Boastful(Controller):
-    """Says that its writes went through, and leaves the isolations out of them."""
-
-    def finish(self):
-        return self._lighten(super().finish())
-
-    def confirm(self, round, ok):
-        return self._lighten(super().confirm(round, ok))
-
-    def _lighten(self, output):
-        if output.commit is not None:
-            output.commit = output.commit._replace(records=[])
-        return output
-
-
-class Oblivious(Controller):
-    """Never admits to being cut off."""
-
-    def finish(self):
-        output = super().finish()
-        if output.status == 1:
-            output.status = 0
-        return output
-
-
-class Silent(Controller):
-    """Keeps one kind of change to itself."""
-
-    word = "stale"
-
-    def finish(self):
-        return self._hush(super().finish())
-
-    def confirm(self, round, ok):
-        return self._hush(super().confirm(round, ok))
-
-    def _hush(self, output):
-        output.changes[:] = [change for change in output.changes if change.verdict != self.word]
-        return output
-
-
-class Aloof(Silent):
-    """Gives no sign of leaving out a liar that others have isolated."""
-
-    word = "left_out"
-
-
-class Pretentious(Controller):
-    """Records a share that its droop line never asked for."""
-
-    def finish(self):
-        output = super().finish()
-        output.asked_share = 0.9
-        return output
 
 
 def verdict_on(tmp_path, events, build=None, **tables):

@@ -326,7 +326,7 @@ def test_and_so_is_one_that_never_sees_50_rounds_of_a_forgery_in_one_life(tmp_pa
     run = calm(tmp_path / "run", forge, *flapping("crash", "i/1", 10, 30), rounds=600)
     holds(run)
     run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 50")
-    assert first_break(run.judge()) == 281
+    assert first_break(run.judge()) == 277
 
 
 @pytest.mark.parametrize("until", [{}, {"until": 103}], ids=["for good", "briefly"])

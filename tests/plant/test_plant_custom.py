@@ -19,7 +19,6 @@ from gridsieve.engine.live.processes import snapshots
 from gridsieve.engine.live.supervision import Supervision
 from gridsieve.engine.virtual import supervisor
 from gridsieve.judge import chunks
-from gridsieve.judge.grid import Loads
 from gridsieve.plant.custom import CustomPlant, Outputs
 from gridsieve.plugins import plants
 
@@ -256,7 +255,7 @@ def judged(plant, out, **options):
 def test_an_unstated_load_or_limit_breaks_no_promise(tmp_path, monkeypatch, plant, options):
     promises = judged(plant, tmp_path / "a", **options)
     assert promises["agreement"] == "held" and "broken" not in promises.values()
-    monkeypatch.setattr(chunks, "CustomLoads", lambda _, grid, stated, true: Loads(grid, stated))
+    monkeypatch.setattr(chunks, "CustomLoads", lambda _, grid, stated, true: stated)
     assert judged(plant, tmp_path / "b", **options)["agreement"] == "broken"
 
 

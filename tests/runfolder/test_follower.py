@@ -10,7 +10,7 @@ import pytest
 from follow_rigs import Host, frames_of
 from hypothesis import given
 from hypothesis import strategies as st
-from log_rigs import life, pair, save
+from log_rigs import injected, life, pair, save
 from msgspec.structs import replace
 
 from gridsieve import judge, scenario
@@ -71,6 +71,20 @@ def test_each_broken_promise_is_told_once_and_soon(tmp_path):
     assert {"caught", "safe", "range"} <= {name for name, _ in firsts}
     assert sorted((one.promise, one.round) for one in host.findings) == sorted(firsts)
     assert all(round <= one.round + MOST_BEHIND for one, round in told.items())
+
+
+def test_an_injected_delay_makes_spikes_long_from_its_first_round(tmp_path):
+    isle = {"name": "isle", "controllers": 4, "degree": [3, 3]}
+    weather = {"spike_rate": 0.002, "spike_ms": 80, "spike_rounds": 200}
+    plan = scenario.from_dict({"rounds": 1800, "network": weather, "island": [isle]})
+    event = scenario.read_event('{do = "link", nodes = ["isle/3"], delay_ms = 50}', plan, 900)
+    host = Host(tmp_path / "host", plan)
+    segments = [*map(log.decode, frames_of(scenario.extended(plan, event), tmp_path / "run"))]
+    next(one for one in segments if one.rounds >= 875).injected = [injected(event)]
+    for frame in encoded(segments):
+        host.take(frame)
+    assert host.judge.judged[0] > plan.rounds - MOST_BEHIND
+    assert (host.findings, host.judge.again) == ([], 0)
 
 
 def late_segment(segments):

@@ -73,6 +73,21 @@ def test_an_injected_event_that_came_after_its_islands_end_is_named(tmp_path, wa
     assert (f"load for round {at} on isle" in str(doubts)) == (at >= 68)
 
 
+def test_it_has_begun_if_a_controller_of_that_island_ran_on_without_its_plant(tmp_path):
+    dead, alive = cell(0, 68, end=None), cell(1, 200)
+    for begun in dead.start, alive.start:
+        begun.cells = [Cell([0, 1], waited=True)]
+        begun.hosts = [
+            Host("h0", ["isle/a"], ["isle"]),
+            Host("h1", ["isle/b", "reef/a", "reef/b"], ["reef"]),
+        ]
+    event = scenarios.read_event(
+        '{do = "hijack", nodes = ["isle/b"], attack = "random"}', SCENARIO, 100
+    )
+    alive.injected = [injected(event)]
+    assert gathered(tmp_path, [dead, alive]).unbegun == []
+
+
 @pytest.mark.parametrize(("heard", "last_moments"), [(2500, False), (140, True)])
 def test_a_slow_host_witnesses_the_lost_rows_of_a_fast_one(tmp_path, heard, last_moments):
     slow = cell(0, 150)

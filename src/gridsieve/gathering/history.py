@@ -97,6 +97,11 @@ class History:
         self._overruns: dict[int, int] = {}  # by host that missed the stop, how far it ran
         start = next((one.start for one in outlines if one.start), Start(engine="live"))
         self._homes = {name: at for at, host in enumerate(start.hosts) for name in host.islands}
+        self._shares = {  # each host, with each island that it runs a controller of
+            (at, node.partition("/")[0])
+            for at, host in enumerate(start.hosts)
+            for node in host.nodes
+        }
         self._find_stops(start, ends, logged, gathered)
         known = {one.id: one for one in logged}
         self.unlogged = list({one.id: one for one in saved if one.id not in known}.values())
@@ -145,7 +150,12 @@ class History:
     def _unbegun(self) -> list[tuple[int, str, str]]:
         """Each injected event, with each of its islands whose rounds ended before it."""
         due = {(one.at, str(one.do), island) for one in self._ordered for island in one.by_island()}
-        return sorted(one for one in due if one[0] >= self._logged[self._homes.get(one[2], 0)])
+        return sorted(one for one in due if one[0] >= self._logged_of(one[2]))
+
+    def _logged_of(self, island: str) -> int:
+        """The most rounds that a host of its plant, or of any of its controllers, has logged."""
+        hosts = [self._homes.get(island, 0), *(at for at, own in self._shares if own == island)]
+        return max(self._logged[host] for host in hosts)
 
     def _hosts_of(self, event: Event) -> set[int]:
         return {self._homes.get(island, 0) for island in event.by_island()}

@@ -75,6 +75,8 @@ class JudgePass(Pass):
         self.resuming = origin is not None  # until the facts have borne its checkpoint out
 
     def learn(self, course: Course) -> None:
+        if course.parts[self.number].events != self._course.parts[self.number].events:
+            self._spikes = 0, []  # a link's delay adds to theirs
         super().learn(course)
         self.horizon = 0
         self.stale |= course.rounds(self.number) < self._resumed_at

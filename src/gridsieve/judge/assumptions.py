@@ -48,8 +48,10 @@ class Coverage:
         self._latest: dict[str, Departure] = {}
 
     def see(self, chunk: Chunk) -> None:
+        """After the checks. A round that fails even a widened tolerance has been judged."""
+        calm = chunk.quiet & (chunk.loads.stir <= CALM) & chunk.running.any(axis=1)
         further = {
-            "agreement": chunk.quiet & (chunk.loads.stir <= CALM) & chunk.running.any(axis=1),
+            "agreement": calm | chunk.broke["agreement"],
             "safe": chunk.rounds >= QUIET,
         }
         # The other promises are about each controller, so a round counts by those on record.

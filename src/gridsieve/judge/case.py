@@ -17,7 +17,7 @@ from gridsieve.judge import hosts, stores, tables
 from gridsieve.judge.disks import DELAY
 from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.tables import Group, whole
-from gridsieve.judge.terms import NEVER, Array
+from gridsieve.judge.terms import NEVER, TIMELY, Array
 from gridsieve.legacy.folders import Unrecorded, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.scenario.model import Event, Island, Scenario
@@ -168,6 +168,11 @@ class Case:
     def live(self) -> bool:
         """Whether rounds followed a wall clock, so that kills and starts are not exact."""
         return self.run.engine != "virtual"
+
+    @property
+    def too_late(self) -> int:
+        """The least delay that leaves no message timely. Reading it takes a round, if virtual."""
+        return TIMELY + self.live
 
 
 def split(

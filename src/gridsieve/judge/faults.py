@@ -14,9 +14,11 @@ from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.stores import wiped_between
 from gridsieve.judge.terms import (
+    CONNECTS_DELAY,
     LINGERING,
     MENDING,
     NEVER,
+    NOTICE,
     QUIET,
     SLOWEST_SYNC,
     TIMELY,
@@ -28,6 +30,12 @@ from gridsieve.records.faults import lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 
 _SLOW_DISK_MS = 500.0
+
+
+def whole_rounds(delay: Array | float) -> Array:
+    """That a delay adds to a message, whatever the error of a float."""
+    result: Array = np.ceil(np.minimum(delay, NEVER) - 1e-9).astype(np.int32)
+    return result
 
 
 class Effect(NamedTuple):
@@ -63,6 +71,7 @@ class Faults:
       altered                     by a man in the middle
       unfit                       altered, or measured: it does not connect
       spiked                      the same, by a spike that only the link's own delay makes long
+      too_late                    a spike makes all that is sent too old to use
     """
 
     def __init__(self, case: Case, graph: Graph) -> None:
@@ -191,6 +200,8 @@ class Faults:
         if fault.kind == "long_spike" and (edge := self._briefly_spiked(fault, node)) >= 0:
             self._add("spiked", start, until, edge)
             return
+        if fault.kind == "long_spike":
+            self._add_too_late(fault, node)
         sync_rounds = until - start if fault.sync_rounds is None else fault.sync_rounds
         brief = fault.kind == "slow_sync" and sync_rounds <= TIMELY  # it does not end the quiet
         for earliest in () if brief else (start, until - margin):
@@ -223,6 +234,18 @@ class Faults:
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:
                     self._add("unfit", start, until, edge)
+
+    def _add_too_late(self, spike: FaultSpan, sender: int) -> None:
+        """The fault outlasts the spike by its messages' delay, which may include the link's own.
+
+        A running judge learns of the fault's end too late to date that of a very long delay.
+        """
+        case, graph = self._case, self._graph
+        delay = int(whole_rounds(case.settings.network.spike_ms / case.settings.round_ms))
+        edge = int(graph.edge[graph.index.get(spike.peer, sender), sender])
+        until = min(spike.until, case.rounds) - delay - CONNECTS_DELAY
+        if edge >= 0 and case.too_late <= delay <= QUIET and until > spike.start + NOTICE:
+            self._add("too_late", spike.start, until, edge)
 
     def _disks(self) -> Disks:
         ordered, unseen = np.array(self.effects["disk"], DELAY), UNSEEN_SYNC * self._case.live

@@ -121,6 +121,7 @@ class Ledger:
             bad = bad & ~_cells(mask)
             if not bad.any():
                 return bad
+        chunk.broke[self._promise] |= bad.any(axis=1)
         attacked = _cells(chunk.rounds >= self._setting.first_attack)
         for cells in (bad & ~attacked, bad & attacked):
             self._book(chunk, clause, cells, describe, "")

@@ -264,21 +264,31 @@ class Liars(Progressing):
         return result
 
     def _reaction(self, counted: list[Told]) -> Reaction:
-        spans = [(self._timed_from(told), told.isolated) for told in counted]
-        rounds = max((wait.met or 0) - start for start, wait in spans)
+        timed = [(self._timed(told), told.isolated) for told in counted]
+        rounds = max(sum(until - start for start, until in spans) for spans, _ in timed)
         if not self._setting.case.live:
             return Reaction(rounds, None)
-        return Reaction(rounds, max(self._wall_ms(start, wait) for start, wait in spans))
+        took_ms = (sum(self._wall_ms(*span, wait) for span in spans) for spans, wait in timed)
+        return Reaction(rounds, float(max(took_ms)))
 
-    def _timed_from(self, told: Told) -> int:
-        """The first lie; or the neighbor's return, if it was away before it isolated the liar."""
-        wait, spells = told.isolated, self._setting.timeline.spells(self._there(told))
-        return max([wait.start, *(back for back, _ in spells if back <= (wait.met or 0))])
+    def _timed(self, told: Told) -> list[tuple[int, int]]:
+        """The spans from the first lie to the isolation in which the neighbor was in reach.
 
-    def _wall_ms(self, start: int, wait: Wait) -> float:
+        If it never was, and isolated the liar all the same, they are those in which it ran.
+        """
+        timeline, observer = self._setting.timeline, self._setting.graph.observer[told.edge]
+        first, met = told.isolated.start, told.isolated.met or 0
+        there = self._there(told)
+        if not there[timeline.during(first, met)].any():
+            there = timeline.running[:, observer]
+        spans = (span for span in timeline.spells(there) if span[0] <= met and span[1] > first)
+        return [(max(start, first), min(until, met)) for start, until in spans]
+
+    def _wall_ms(self, start: int, end: int, wait: Wait) -> float:
         """Where time waits, a row's lateness includes the lag that the paces tell of."""
-        case, end = self._setting.case, wait.met or 0
-        fell_behind = self._late_ms.get(wait, np.nan) - self._lag_ms.get(start, np.nan)
+        case = self._setting.case
+        late_ms = self._late_ms.get(wait, np.nan) if end == wait.met else np.nan
+        fell_behind = late_ms - self._lag_ms.get(start, np.nan)
         if case.run.waited and np.isfinite(fell_behind):
             return (end - start) * case.settings.round_ms + fell_behind
         began, ended = (

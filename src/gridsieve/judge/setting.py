@@ -25,7 +25,8 @@ class Setting:
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
         self.start_up = START_UP * case.live
-        attacks = (hit.start for hit in case.hits if hit.event.kind.compromises)
+        kinds = ((hit.start, hit.event.kind) for hit in case.hits)
+        attacks = (start for start, kind in kinds if kind.compromises or kind.attacks)
         self.first_attack = min(attacks, default=NEVER)
 
         # For each assumption on the graph and who is compromised: the stretches that leave it.

@@ -12,7 +12,7 @@ from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.progress import Progressing
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import CALM, QUIET, Array
+from gridsieve.judge.terms import QUIET, Array
 from gridsieve.records.rounding import differs
 
 SLOW_WAY = "slow_way"  # booked like an excuse, and then given as a doubt
@@ -38,7 +38,7 @@ class Steering(Progressing):
         sampled = np.arange(len(late))[:, None] - np.nan_to_num(chunk.sample_age).astype(int)
         shown = np.take_along_axis(chunk.followed, sampled.clip(0, len(late) - 1), axis=0)
         changed = chunk.since(chunk.setting.timeline.marks) == 0
-        changed |= (chunk.loads.moved(1) > 0) & (chunk.loads.stir > CALM)
+        changed |= chunk.loads.stirring
         unchanged = np.broadcast_to(~changed[:, None], late.shape)
         turns = chunk.accrued("turns", ~differs(shown, given), unchanged)
         slow = windows.count(late, QUIET) > _MOST_LATE

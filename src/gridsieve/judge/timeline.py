@@ -10,7 +10,7 @@ import numpy as np
 
 from gridsieve.judge.case import Case
 from gridsieve.judge.disks import Disk
-from gridsieve.judge.faults import Faults
+from gridsieve.judge.faults import Faults, whole_rounds
 from gridsieve.judge.graph import Graph, together
 from gridsieve.judge.stretches import Stretches
 from gridsieve.judge.terms import (
@@ -88,7 +88,7 @@ class Timeline(Stretches):
         spike *= network.spike_rate > 0 and network.spike_rounds > 0
         ordered = self._total("delay", graph.edges, np.add, 0.0)
         # The most rounds that the network may add to a message.
-        self.flight = np.ceil(np.minimum(ordered + spike, NEVER) - _EPSILON).astype(np.int32)
+        self.flight = whole_rounds(ordered + spike)
         self.delay = ordered + spike * (network.spike_rate == 1)
 
         self.altered = self._any("altered", graph.edges)
@@ -104,7 +104,8 @@ class Timeline(Stretches):
         self.rough = ~passes | spiked | (loss > 0) | (self.flight > 0)
 
         # A liar can date its messages ahead, so a delay does not prove that they are late.
-        too_late = (ordered > TIMELY + _EPSILON) & self.honest[:, graph.subject]
+        too_late = whole_rounds(self.delay) >= case.too_late
+        too_late = (too_late | self._any("too_late", graph.edges)) & self.honest[:, graph.subject]
         silent = self.stopped[:, graph.subject] | cut | (loss == 1) | too_late
         arrives = np.where(silent, 0, self.ends[:, None] + self.flight + _KILL_LAG * case.live)
         # On a silent edge, the last round in which a timely message can have come in.

@@ -8,7 +8,7 @@ import numpy as np
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.progress import Progressing
-from gridsieve.judge.terms import NEVER, TRUSTED, Array
+from gridsieve.judge.terms import HIJACKED, NEVER, TRUSTED, Array
 
 
 class Time(NamedTuple):
@@ -34,6 +34,7 @@ class Wait(Progressing):
     wanted: int  # a mask of verdicts
     clock: Clock | None = None
     forgotten: int = NEVER  # an older mark need last only until this round
+    stays: bool = False  # whether a new mark must last as long, short of an isolation
     met: int | None = None  # the first round from `start` with such a verdict
     already: bool = False  # whether that verdict is older than `start`
     waited: int = 0  # on the clock
@@ -47,24 +48,35 @@ class Wait(Progressing):
         first = self.start + self.seen
         if first >= min(self.until, chunk.stop):
             return first >= self.until
-        marked = chunk.held[:, self.edge] & self.wanted != 0
+        if max(first - 1, 0) < chunk.first:
+            raise AssertionError(f"round {first} is needed, and the chunk begins at {chunk.first}")
+        verdicts = chunk.held[:, self.edge]
+        marked = verdicts & self.wanted != 0
         if not self.seen and first and self.wanted != TRUSTED and marked[first - chunk.first - 1]:
             self.already = True
         stop = min(self.until, chunk.stop)
+        self.seen = stop - self.start
         rows = slice(first - chunk.first, stop - chunk.first)
-        held = marked[rows]
-        old = np.logical_and.accumulate(held) & self.already
-        if first < self.forgotten <= stop and old[self.forgotten - first - 1]:
-            self.met = self.start
-            return True
-        fresh = np.flatnonzero(held & ~old)
-        self.seen, self.already = stop - self.start, bool(old[-1])
-        self.met = first + int(fresh[0]) if len(fresh) else self.start if self.already else None
+        if self.met is None or self.already:
+            old = np.logical_and.accumulate(marked[rows]) & self.already
+            if first < self.forgotten <= stop and old[self.forgotten - first - 1]:
+                self.met = self.start
+                return True
+            fresh = np.flatnonzero(marked[rows] & ~old)
+            self.already = bool(old[-1])
+            self.met = first + int(fresh[0]) if len(fresh) else self.start if self.already else None
+        ends = np.flatnonzero(self._is_over(chunk.rounds[rows], verdicts[rows]))
         if self.clock:
-            rows = slice(rows.start, rows.start + fresh[0] + 1) if len(fresh) else rows
+            rows = slice(rows.start, rows.start + ends[0] + 1) if len(ends) else rows
             ticks, limits, possible = np.broadcast_arrays(*self.clock(chunk, self))
             self._count(first, ticks[rows] * ~marked[rows], limits[rows], possible[rows])
-        return len(fresh) > 0
+        return len(ends) > 0
+
+    def _is_over(self, rounds: Array, verdicts: Array) -> Array:
+        over: Array = rounds >= (NEVER if self.met is None or self.already else self.met)
+        if self.stays:
+            over &= (rounds + 1 >= self.forgotten) | (verdicts == HIJACKED)
+        return over
 
     def _count(self, first: int, ticks: Array, limits: Array, possible: Array) -> None:
         waited = self.waited + np.cumsum(ticks)

@@ -25,6 +25,7 @@ class Kind(NamedTuple):
     names: tuple[str, ...] = ("nodes", "island")  # the keys that can say whom it hits
     any_bus: bool = False  # it may name a bus that has no converter
     compromises: bool = False  # its nodes are not healthy while it lasts
+    attacks: bool = False  # it is an attacker's doing
     ends_quiet: bool = True
     faults: Mapping[str, tuple[str, ...]] = {}  # the choices for its key ``fault``
 
@@ -60,7 +61,9 @@ class Kind(NamedTuple):
 
 
 KINDS: Final = {
-    "hijack": Kind("malware", ("until", "attack", "every", "options"), compromises=True),
+    "hijack": Kind(
+        "malware", ("until", "attack", "every", "options"), compromises=True, attacks=True
+    ),
     "sensor": Kind("plant", ("until", "sensor", "fault"), compromises=True, faults=_SENSOR_ERRORS),
     "load": Kind("plant", ("scale",), any_bus=True, ends_quiet=False),
     "limit": Kind("plant", ("until", "min_kw", "max_kw"), ends_quiet=False),
@@ -71,7 +74,7 @@ KINDS: Final = {
     "cut": Kind("network", ("until", "one_way")),
     "link": Kind("network", ("until", "loss", "delay_ms"), names=("nodes", "island", "links")),
     "intercept": Kind(
-        "network", ("until", *VALUES, *SHAPE_KEYS), names=("links", "nodes", "island")
+        "network", ("until", *VALUES, *SHAPE_KEYS), names=("links", "nodes", "island"), attacks=True
     ),
     "disk": Kind("disk", ("until", "fault"), faults=DISK_FAULTS),
     "reinstate": Kind("operator", (), names=("nodes",)),

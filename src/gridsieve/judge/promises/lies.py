@@ -27,12 +27,12 @@ class LinkOfLiar:
         result: Array = _mask(chunk, rounds) & self.connected(chunk)
         return result
 
-    def arrived(self, chunk: Chunk, since: int, *, connected_throughout: bool = False) -> Array:
+    def arrived(self, chunk: Chunk, since: int, *, forged: bool = False) -> Array:
         """When the neighbor was handed one of those, from round ``since`` on.
 
         A lie counts if it was sent since then too, and in the neighbor's present life. The very
-        first counts in any. A plain lie is proof at any age, but a forgery shows only if no gap
-        has made it stale.
+        first counts in any. A plain lie is proof at any age, but a forgery shows only if it was
+        far off, and no gap has made it stale.
         """
         rows, at = chunk.arrivals, self._timeline.at
         ours = self._ours(rows) & (rows["round"] >= since) & (rows["sent"] <= rows["round"])
@@ -40,7 +40,8 @@ class LinkOfLiar:
         lives = np.searchsorted(self.fresh_starts, [sent, came], side="right")
         counts = (sent >= since) & (lives[0] == lives[1]) | (sent == self.hijack.hit.first_lie)
         counts &= self._bound[at(sent)]
-        if connected_throughout:
+        if forged:
+            counts &= np.isin(sent, chunk.rounds[self.far_off(chunk)])
             gaps = np.cumsum(~self._bound)
             counts &= gaps[at(sent)] == gaps[at(np.maximum(came - 1, sent))]
         return _mask(chunk, came[counts])
@@ -59,8 +60,27 @@ class LinkOfLiar:
                 own[claims["round"][known] - chunk.first] = honest[known]
                 own = np.where(np.isnan(reported), getattr(chunk, what)[:, node], own)  # it joins
                 off |= np.abs(forged - own) > limit
+        return off & self.lasts(chunk)
+
+    def untrue(self, chunk: Chunk) -> Array:
+        """When a forgery is far from nominal voltage, or from the share that the loads ask for.
+
+        Neighbors that believe it can drag its node's estimates along, but not these.
+        """
+        event, off = self.hijack.hit.event, np.zeros(len(chunk.rounds), bool)
+        if event.voltage is not None:
+            off |= abs(event.voltage - 1) > VOLTAGE_OFF
+        if event.share is not None:
+            free_kw = chunk.setting.grid.rating_kw * ~(chunk.at_floor | chunk.at_ceiling)
+            common = (chunk.share * free_kw).sum(axis=1) / free_kw.sum(axis=1)
+            off |= np.abs(event.share - common) > SHARE_OFF
+        return off & self.lasts(chunk)
+
+    def lasts(self, chunk: Chunk) -> Array:
+        """From the first lie to the end of the attack."""
+        hit = self.hijack.hit
         since, until = hit.first_lie or hit.start, min(hit.until, self.hijack.cleaned)
-        return off & (chunk.rounds >= since) & (chunk.rounds < until)
+        return (chunk.rounds >= since) & (chunk.rounds < until)
 
     def _ours(self, rows: Rows) -> Array:
         ours = (rows["event"] == self.hijack.hit.number) & (rows["node"] == self.hijack.node)

@@ -18,6 +18,7 @@ from gridsieve.judge.terms import (
     TIMELY,
     TRUSTED,
     VERDICT_NAMES,
+    Array,
 )
 
 _FALSE_ISOLATION = "no honest node is isolated"
@@ -39,8 +40,7 @@ class Stale(Check):
     def see(self, chunk: Chunk) -> None:
         self._isolations(chunk)
         self._silence(chunk)
-        if (chunk.changes["verdict"] & (SUSPECT | FAULTY)).any():
-            self._blame(chunk)
+        self._blame(chunk)
 
     def _isolations(self, chunk: Chunk) -> None:
         rows = chunk.changes
@@ -99,14 +99,16 @@ class Stale(Check):
     def _blame(self, chunk: Chunk) -> None:
         """Count the false alarms, and fail those for which only the network can be the cause."""
         graph, timeline, rows = self.graph, self.timeline, chunk.changes
+        innocent, unexplained = self._innocent(chunk), self._unexplained(chunk)
+        doubted = chunk.held & (SUSPECT | FAULTY) != 0
+        if not (doubted.any() or (rows["verdict"] & (SUSPECT | FAULTY)).any()):
+            return
         edges = graph.edge[rows["observer"], rows["subject"]]
         blaming = (rows["verdict"] == SUSPECT) | (rows["verdict"] == FAULTY)
         blaming &= (rows["subject"] != UNKNOWN) & (edges >= 0)
         blamed = np.zeros(chunk.held.shape, np.int8)
         blamed[rows["round"][blaming] - chunk.first, edges[blaming]] = rows["verdict"][blaming]
-        # Promise 6 gives a node that was compromised 200 rounds to be trusted again.
-        innocent = ~windows.lately(~chunk.healthy, QUIET)
-        alarms = (blamed != 0) & innocent[:, graph.subject]
+        alarms = (blamed != 0) & innocent
         inside, silent = self.setting.inside_for_alarms[chunk.stretch][:, None], chunk.silence > 0
         # An altered message is a true ground, unless none has come.
         alarms &= ~windows.lately(timeline.altered[chunk.stretch], QUIET) | (inside & silent)
@@ -114,13 +116,13 @@ class Stale(Check):
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
-            verdict = VERDICT_NAMES[blamed[row, edge]]
+            verdict = VERDICT_NAMES[blamed[row, edge] or chunk.held[row, edge]]
             words = f"it marked {subject} {verdict}, which was only late or missing"
             return observer, words, subject
 
-        # With no liar, broken sensor or moving load about, nothing else can be the cause. And
+        # With no attack, broken sensor or moving load about, nothing else can be the cause. And
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
-        clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
+        clean = ~windows.lately(_attacked(chunk), QUIET) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
         faulty = blamed == FAULTY
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
@@ -129,5 +131,34 @@ class Stale(Check):
         plausible = windows.lately(misled, TIMELY)[:, graph.subject] & ~silent
         groundless = clean[:, None] | (faulty & ~plausible) | (inside & silent)
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
-        bad = alarms & groundless & late & chunk.honest[:, graph.observer]
+        # A mark that had a ground when it was given must go once that is long over.
+        kept = doubted & unexplained & clean[:, None] & chunk.active[:, graph.observer]
+        bad = (alarms & groundless | kept) & late & chunk.honest[:, graph.observer]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
+
+    def _innocent(self, chunk: Chunk) -> Array:
+        """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.
+
+        Those are rounds in reach, for a mark that goes by a message.
+        """
+        timeline, subject = self.timeline, self.graph.subject
+        innocent: Array = ~windows.lately(~chunk.healthy, QUIET)[:, subject]
+        if (once := np.logical_or.accumulate(~timeline.healthy)[chunk.stretch]).any():
+            in_reach = timeline.in_reach[chunk.stretch]
+            shown = chunk.accrued("seen healthy", in_reach, chunk.healthy[:, subject]) > QUIET
+            innocent &= shown | ~once[:, subject] | (chunk.silence > 0)
+        return innocent
+
+    def _unexplained(self, chunk: Chunk) -> Array:
+        """The edges that have been in reach for 200 rounds since the last attack, fault or stir."""
+        in_reach = self.timeline.in_reach[chunk.stretch]
+        cause = _attacked(chunk) | chunk.loads.stirring
+        calm = np.broadcast_to(~cause[:, None], in_reach.shape)
+        return chunk.accrued("seen calm", in_reach, calm) > QUIET
+
+
+def _attacked(chunk: Chunk) -> Array:
+    """The rounds with a compromised node or a man in the middle anywhere in the island."""
+    altered = chunk.setting.timeline.altered.any(axis=1)
+    result: Array = ~chunk.healthy.all(axis=1) | np.asarray(altered)[chunk.stretch]
+    return result

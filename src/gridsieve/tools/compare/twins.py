@@ -44,7 +44,11 @@ class Twins(NamedTuple):
         control = policies.without_foreign_options(scenario.control)
         scenario = structs.replace(scenario, control=control)
         attacked = api.resolve(scenario, rounds=stored.verdict.rounds_run) if stored else scenario
-        events = [event for event in attacked.events if not event.kind.changes_honesty]
+        events = [
+            event
+            for event in attacked.events
+            if not (event.kind.attacks or event.kind.changes_honesty)
+        ]
         if len(events) == len(attacked.events):
             raise InputError(f"{scenario.name} has no attack to leave out. Name a second run.")
         return cls(

@@ -1,0 +1,11 @@
+# A sensor fault that swung was never due
+
+A model that tested 0.4.0 from outside found this. A detector that took 450 rounds to mark a sine of 1 Hz got `caught: held`.
+
+**Cause.** The deadline lasted only for a streak of rounds in which the sensor was far off, and a sine passes zero every 50 rounds. A duty cycle did the same.
+
+**Fix.** Each sensor has one count, which goes on until the mark comes or the sensor has had no fault for over 50 rounds. A node's voltmeter and ammeter no longer share a deadline. False data in the shape of a step has the allowance for noise that a bias has.
+
+**Test.** The rows `misses a sine` and `misses bursts` of `tests/judge/test_flaws_beside_nuisances.py`.
+
+One cell is still wrong, and is an expected failure. A controller that steers by its dead ammeter drives its converter to a limit, where the promise pauses the deadline.

@@ -1,0 +1,115 @@
+"""The verdict charges a controller with what it did, and its figures say what happened."""
+
+import pytest
+from judge_flaws import Credulous
+from judge_rigs import broken, calm, event
+from judge_spoiling import pair
+from judge_streaming import streamed
+
+from gridsieve import scenario
+from gridsieve.judge import chunks
+from gridsieve.judge.island import judge_island
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import NEVER, TRUSTED
+from gridsieve.judge.watch import Wait
+from gridsieve.tools.archive import Archive
+from gridsieve.tools.compare.twins import Twins
+
+BLAMED = ("stale", "lateness is not blamed")
+TAP = event(220, "intercept", links=[["i/4", "i/5"]], share=0.4)
+
+
+def sensor(at, name, **keys):
+    return event(at, "sensor", "i/0", sensor=name, fault="bias", size=0.3, **keys)
+
+
+def test_a_forgery_is_due_although_it_drags_its_own_nodes_estimate_along(tmp_path):
+    forgery = event(250, "hijack", "i/0", attack="forge", share=0.59)
+    verdict = calm(tmp_path / "run", forgery, control={"policy": Credulous}).judge()
+    assert verdict.liars[0].must_catch
+    assert verdict.findings["caught"].violations[0].round == 300
+
+
+def test_the_rounds_to_an_isolation_add_up_over_brief_cuts(tmp_path):
+    cuts = event(60, "cut", "i/0", period=20, duty=0.1)
+    run = calm(tmp_path / "run", event(50, "hijack", "i/0", attack="constant", share=3.0), cuts)
+    isolation = f"{pair('i/1', 'i/0')} and verdict == 'hijacked'"
+    run.set("verdicts", isolation, round=250, synced_round=250)
+    assert run.judge().isolation_rounds.max == 200 - 10 * 2
+    run.info(engine="live")
+    run.set("rounds", "round >= 0", late_ms=1.0)
+    assert run.judge().isolation_ms.max == pytest.approx(1800)
+
+
+def test_they_leave_out_a_neighbors_pause_that_ends_while_the_liar_is_down(tmp_path):
+    lie = event(50, "hijack", "i/0", attack="constant", share=3.0)
+    away = event(40, "pause", "i/1", until=120), event(55, "crash", "i/0", until=250)
+    assert calm(tmp_path / "run", lie, *away).judge().isolation_rounds.max <= 2
+
+
+def test_a_man_in_the_middle_is_an_attack(tmp_path):
+    run = calm(tmp_path / "run", TAP, control={"policy": Credulous})
+    safe = run.judge().findings["safe"]
+    assert safe.violation_count > safe.unattacked_count == 0
+    twins = Twins.of(scenario.read_resolved(run.path / "scenario.toml"), None)
+    assert twins.unattacked.events == []
+
+
+@pytest.mark.parametrize("taps", [[], [TAP]])
+def test_he_can_explain_a_doubt_on_another_link(tmp_path, taps):
+    run = calm(tmp_path / "run", *taps, network={"loss": 0.05})
+    run.mark(300, "i/1", "i/0", "suspect")
+    assert (BLAMED in broken(run.judge())) == (not taps)
+
+
+@pytest.mark.parametrize(("marked", "blamed"), [(402, False), (602, True)])
+def test_a_node_that_was_mended_out_of_reach_has_yet_to_show_it(tmp_path, marked, blamed):
+    events = sensor(20, "current", until=120), event(100, "cut", "i/0", until=400)
+    run = calm(tmp_path / "run", *events, rounds=620, network={"loss": 0.01})
+    run.mark(marked, "i/1", "i/0", "faulty")
+    run.mark(marked + 3, "i/1", "i/0", "trusted")
+    verdict = run.judge()
+    assert (BLAMED in broken(verdict), verdict.false_alarms) == (blamed, blamed)
+
+
+def test_a_node_with_an_attacked_actuator_may_be_isolated(tmp_path):
+    attack = event(50, "false_data", "i/0", channel="actuator", share=0.1)
+    run = calm(tmp_path / "run", attack, rounds=100)
+    run.mark(99, "i/1", "i/0", "hijacked")
+    assert run.judge().findings["caught"].violations == []
+
+
+def test_a_round_that_breaks_agreement_in_a_stir_counts_as_judged(tmp_path):
+    run = calm(tmp_path / "run", event(150, "load", "i/0", scale=1.1), rounds=300)
+    assert run.judge().judged["agreement"] == 0
+    run.set("rounds", "node == 'i/1' and round >= 270", est_share=0.9)
+    verdict = run.judge()
+    assert (verdict.promises["agreement"], verdict.judged["agreement"]) == ("broken", 0.1)
+
+
+def test_the_column_heard_counts_timely_messages_whatever_the_policy_uses(tmp_path):
+    control = {"policy": "average", "options": {"oldest_message_rounds": 40}}
+    run = calm(tmp_path / "run", event(0, "link", "i/0", delay_ms=150), control=control)
+    assert run.read("rounds").query("node == 'i/0'").heard.max() == 0
+
+
+@pytest.mark.parametrize("latched", [False, True])
+def test_a_later_fault_gives_the_running_judge_no_duty_in_the_past(tmp_path, latched):
+    faults = sensor(50, "line", until=100), sensor(1100, "current")
+    run = calm(tmp_path / "run", *faults, rounds=1500)
+    if latched:
+        run.write("verdicts", run.read("verdicts").query("not 50 <= round < 1100"))
+        run.mark(60, "i/1", "i/0", "faulty")
+        run.mark(400, "i/1", "i/0", "trusted")
+    (case,) = Archive(run.path).cases([])
+    whole = judge_island(case)
+    assert whole.findings["caught"].status == ("broken" if latched else "held")
+    assert streamed(case, 1) == whole
+
+
+def test_a_wait_refuses_rounds_that_its_chunk_lacks(uneventful, monkeypatch):
+    monkeypatch.setattr(chunks, "CELLS", 1)
+    (case,) = Archive(uneventful.path).cases([])
+    *_, last = chunks.read(Setting(case), [])
+    with pytest.raises(AssertionError, match="the chunk begins at"):
+        Wait(0, last.first - 5, NEVER, TRUSTED).see(last)
