@@ -126,3 +126,49 @@ def test_no_spare_round_is_near_an_event_or_the_last_judged_round(seed):
     spare = {at for span in far_from(eventful, 1000, 25_000) for at in range(*span)}
     assert min(spare) >= 1000 and max(spare) < 25_000 - NEAR_ROUNDS and len(spare) > 10_000
     assert all(spare.isdisjoint(range(a - NEAR_ROUNDS, b + NEAR_ROUNDS)) for a, b in eventful)
+
+
+RARE_LIAR = {
+    "rounds": 5000,
+    "control": {"policy": "trim"},
+    "island": [{"name": "i", "controllers": 8}],
+    "event": [event(300, "hijack", "i/6", attack="offset", share=0.01, every=700)],
+}
+
+
+def test_no_round_is_thinned_in_which_a_deadline_runs(tmp_path):
+    run = record(tmp_path / "run", RARE_LIAR | {"rounds": 10_000, "disk_budget_gb": 1e-4})
+    verdict = run.judge()
+    assert verdict.promises["caught"] == "broken"
+    due = verdict.findings["caught"].violations[0].round
+    assert set(run.read("plant")["round"]) >= set(range(due)) and verdict.verifiable < 1
+
+
+def test_a_deadline_runs_through_rounds_that_an_older_release_has_thinned(tmp_path):
+    run = record(tmp_path / "run", RARE_LIAR)
+    whole = run.judge()
+    for table in ("rounds", "plant", "claims", "arrivals"):
+        run.drop(table, "900 <= round < 3000")
+    run.info(thinned={"i": [[900, 3000]]})  # and after --no-tables, faults.parquet did not say so
+    verdict = run.judge()
+    assert verdict.findings["caught"].violations == whole.findings["caught"].violations != []
+    assert verdict.inconclusive == []
+
+
+def test_thinned_rounds_put_no_promise_to_the_test(tmp_path):
+    whole, thinned = (
+        calm(tmp_path / str(gb), rounds=6000, isle=island("i", 4), disk_budget_gb=gb).judge()
+        for gb in (1.0, 1e-4)
+    )
+    assert thinned.promises == whole.promises and thinned.verifiable < 1
+
+
+def test_compare_finds_the_same_harm_under_a_budget(tmp_path):
+    lie = event(3000, "hijack", "i/0", until=3200, attack="constant", share=0.0)
+    soak = {"rounds": 7000, "isle": island("i", 4), "control": {"policy": "average"}}
+    whole, thinned = (
+        api.compare(calm(tmp_path / str(gb), lie, **soak, disk_budget_gb=gb).path, workers=1)
+        for gb in (1.0, 1e-4)
+    )
+    assert (thinned.voltage, thinned.added_unsafe_s) == (whole.voltage, whole.added_unsafe_s)
+    assert whole.added_unsafe_s > 0

@@ -2,7 +2,7 @@
 
 import shutil
 
-from log_rigs import life, pair, records, rows
+from log_rigs import gathered, life, pair, records, rows
 
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.gathering.gather import gather
@@ -62,3 +62,30 @@ def test_a_log_that_has_passed_its_budget_says_so_once(tmp_path, monkeypatch):
     assert thinner.warning(1, 4, 3000) == []
     (note,) = thinner.warning(0, 4, 3000) + thinner.warning(0, 4, 3200)
     assert note.text.startswith("round 3000: the records have passed their budget")
+
+
+def test_rounds_that_were_thinned_since_a_gathering_do_not_freeze_its_tables(tmp_path):
+    segments = life(SCENARIO, 0, range(3000), step=100)
+    segments[-2].observations = [Thinned(GONE.start, GONE.stop, 1)]
+    assert gathered(tmp_path, segments[:25]).rounds_run == 2500
+    assert gathered(tmp_path, segments[25:]).rounds_run == 3000
+
+
+def test_a_budgeted_run_is_gathered_into_a_new_folder(tmp_path, monkeypatch):
+    written(tmp_path / "own", monkeypatch)
+    (tmp_path / "new").mkdir()
+    assert gather(tmp_path / "new", [tmp_path / "own"], workers=1).complete
+
+
+def test_a_log_is_gathered_though_it_is_thinned_meanwhile(tmp_path, monkeypatch):
+    thinner, segments = written(tmp_path / "own", monkeypatch)
+    gather(tmp_path / "calm", [tmp_path / "own"], workers=1, sync=False)
+
+    def index(sources, index=log.index):
+        found = index(sources)
+        list(thinner.obey(segments))
+        return found
+
+    monkeypatch.setattr(log, "index", index)
+    gather(tmp_path / "new", [tmp_path / "own"], workers=1, sync=False)
+    assert records(tmp_path / "new") == records(tmp_path / "calm")

@@ -54,6 +54,12 @@ def _with_options(command: Command, without: set[str]) -> Command:
     return command
 
 
+def for_gather(values: dict[str, Any]) -> list[object]:
+    """The options with which ``gather`` reaches the same hosts."""
+    given = ((flag, values.get(name)) for flag, name, *_ in _OPTIONS if flag not in _OF_A_RUN)
+    return [word for flag, value in given if value is not None for word in (flag, value)]
+
+
 def parse(values: dict[str, Any], may_wait: bool = False) -> Hosts | None:
     """A command that ``may_wait`` on one machine takes ``--wait`` without ``--hosts``."""
     given = {name: value for name, value in values.items() if value is not None}

@@ -171,9 +171,7 @@ def run(
         page.end(cast("Verdict", answer.data))
     if stop is None or (isinstance(stop, KeyboardInterrupt) and answer.status != INCONCLUSIVE):
         return answer
-    status = answer.status or INCONCLUSIVE
-    failure = {"error": shell.diagnose(stop)[0], "exit_code": status}
-    return Answer(msgspec.to_builtins(answer.data) | failure, answer.words, status)
+    return _failed(answer, shell.diagnose(stop)[0])
 
 
 @shell.command
@@ -219,14 +217,38 @@ def gather(
     with ExitStack() as lock:
         lock.enter_context(_holding(folder, parts, waits=machines is not None))
         try:
-            gather.gather(
+            if not (machines or parts or verdicts.islands is None):
+                _seal(folder, verdicts)
+            info = gather.gather(
                 folder, parts, islands=verdicts.islands, workers=workers, note=terminal.note
             )
         except (KeyboardInterrupt, OSError) as error:
             raise _with_advice(error, folder) from None
         if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run
             lock.close()
-        return _judge(folder, workers, report, verdicts.on(folder), early.shown)
+        answer = _judge(folder, workers, report, verdicts.on(folder), early.shown)
+    wanted = islands or (info.absent if tables and not verdicts.sealed else ())
+    if unmade := {*wanted}.intersection(info.absent):
+        words = f"the long tables of {counted(len(unmade), 'island')} could not be made"
+        terminal.complain(words)
+        return _failed(answer, words)
+    return answer
+
+
+def _seal(folder: Path, verdicts: Verdicts) -> None:
+    """Give a live run that was cut short its verdict, and no long table."""
+    from gridsieve.engine.live.concluding import give_verdict
+
+    info = saved_info(folder)
+    if info and info.engine == "live" and not info.rounds_run and manifest.can_be_gathered(folder):
+        give_verdict(folder, None, {}, verdicts, terminal.note)
+
+
+def _failed(answer: Answer, error: str) -> Answer:
+    """A verdict from a command that did not do all of its job."""
+    status = answer.status or INCONCLUSIVE
+    failure = {"error": error, "exit_code": status}
+    return Answer(msgspec.to_builtins(answer.data) | failure, answer.words, status)
 
 
 @contextmanager
@@ -290,18 +312,26 @@ def _absent(folder: Path) -> list[str]:
 
     if not (info := saved_info(folder)) or not info.absent:
         return []
-    keepers = ", ".join(info.hosts[host].name for host in absent.hosts(info, info.absent))
-    machines = ["--hosts", ",".join(host.name for host in info.hosts)] * (len(info.hosts) > 1)
-    return [
+    given = click.get_current_context().params
+    everybody = {"names": ",".join(host.name for host in info.hosts)}
+    options = hosts.for_gather(given | everybody) if len(info.hosts) > 1 else []
+    lines = [
         f"The folder lacks the long tables of {counted(len(info.absent), 'island')}, so it has no "
-        f"report. Keep the logs on {keepers}.",
-        f"To add them: {terminal.command_line('gather', folder, *machines)} [--island NAME]",
+        f"report. Keep the logs on {', '.join(absent.keepers(info))}.",
+        f"To add them: {terminal.command_line('gather', folder, options=options)}",
+        "With --island NAME, it adds only that island's.",
     ]
+    if given["index"] is not None:
+        lines.append("Give it on the other hosts too, with their --host-index and --no-tables.")
+    return lines
 
 
 def _with_advice(error: BaseException, folder: Path) -> BaseException:
     """The error, with the command that gives a verdict on what the folder holds."""
-    if (folder / manifest.FILE_NAME).exists():
+    from gridsieve.gathering import absent
+
+    parts = [folder, *folder.glob("host-*/")]
+    if (folder / manifest.FILE_NAME).exists() and not absent.is_behind(folder, parts):
         error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
     elif manifest.can_be_gathered(folder):
         error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")

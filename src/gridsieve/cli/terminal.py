@@ -95,10 +95,11 @@ def table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> Table:
     return grid
 
 
-def command_line(name: str, *words: object) -> str:
-    """A gridsieve command that can be pasted into a shell. No word of it is an option."""
-    fence = ["--"] if any(str(word).startswith("-") for word in words) else []
-    return shlex.join(["gridsieve", name, *fence, *map(str, words)])
+def command_line(name: str, *words: object, options: Sequence[object] = ()) -> str:
+    """A gridsieve command that can be pasted into a shell. None of the ``words`` is an option."""
+    fenced = any(str(word).startswith("-") for word in words)
+    arguments = [*options, "--", *words] if fenced else [*words, *options]
+    return shlex.join(["gridsieve", name, *map(str, arguments)])
 
 
 def show(words: RenderableType) -> None:

@@ -32,8 +32,6 @@ class Verdicts:
 
         if outside.stored(folder):  # no host knew of those
             return None
-        if self.conclusion and self.sealed:
-            return self.conclusion.verdict
         if (info := saved_info(folder)) and info.absent and not manifest.problems(folder):
             from gridsieve.gathering import absent
 

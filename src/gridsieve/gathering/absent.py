@@ -6,7 +6,7 @@ They are made by the very outlines that the verdict rests on, so they fit the fo
 
 import shutil
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -16,19 +16,29 @@ from gridsieve.errors import SimulatorError
 from gridsieve.gathering import copies, shared
 from gridsieve.gathering import draft as drafts
 from gridsieve.gathering.conclusion import Closings, Conclusion, Judge, ask_each
+from gridsieve.gathering.course import Course
 from gridsieve.gathering.follower import Closing
-from gridsieve.gathering.island import IslandRecords, record
+from gridsieve.gathering.island import IslandRecords, IslandResult, record
 from gridsieve.gathering.outlines import lacking
 from gridsieve.judge.verdict import Verdict
 from gridsieve.records import log
-from gridsieve.records.info import RunInfo
+from gridsieve.records.faults import THINNED
+from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.raw import FOLDER
-from gridsieve.records.segment import KeySpan, Start, to_spans
+from gridsieve.records.segment import AFTER_THE_END, KeySpan, Start, to_spans
 from gridsieve.runfolder import manifest, names, series
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
 
 _FILE = Path(FOLDER, names.GIVEN)
+_UNJUDGED = (
+    "{folder}: its verdict is out of date, as the log of {hosts} now has more rounds. A new one "
+    "needs all logs that the old one had. Add those, or gather what is here into a new folder"
+)
+_LACKING = (
+    "{folder}: the log of {hosts} is damaged, or not all here, so its islands get no tables. "
+    "Add a whole copy, or gather what is here into a new folder"
+)
 
 
 class _Given(msgspec.Struct):
@@ -48,7 +58,10 @@ def seal(concluded: Conclusion, *, sync: bool = True) -> RunInfo:
         def fetch(judge: Judge) -> dict[int, IslandRecords]:
             records = judge.records(concluded.closings[judge])
             for own in records.values():
-                copies.write(draft, own.stores)
+                try:
+                    copies.write(draft, own.stores)
+                except OSError as error:  # which would pass for the loss of that judge
+                    raise SimulatorError(f"{folder}: {error.strerror}") from error
                 own.stores.clear()
             return records
 
@@ -57,7 +70,8 @@ def seal(concluded: Conclusion, *, sync: bool = True) -> RunInfo:
         if len(records) < len(course.parts):
             raise SimulatorError("a host has stopped answering")
         shared.write_scenario(draft, concluded.files)
-        shared.write(draft, course, info, concluded.results, dict(sorted(records.items())))
+        results = [_as_thinned(course, result) for result in concluded.results]
+        shared.write(draft, course, info, results, dict(sorted(records.items())))
         series.write_empty(draft, course.scenario.islands)
         closing = Closings(found, course).of([*range(len(course.parts))])
         given = _Given(concluded.verdict, replace(closing, disks=[]), concluded.files)
@@ -68,6 +82,13 @@ def seal(concluded: Conclusion, *, sync: bool = True) -> RunInfo:
     return info
 
 
+def _as_thinned(course: Course, result: IslandResult) -> IslandResult:
+    """Its judge saw rounds that its tables will lack."""
+    faults = [fault for fault in result.measured.faults if fault.kind != THINNED]
+    faults += course.thinned_rows(result.number, course.thinned(result.number))
+    return replace(result, measured=result.measured._replace(faults=faults))
+
+
 def fill(
     folder: Path,
     info: RunInfo,
@@ -76,16 +97,19 @@ def fill(
     workers: int | None,
     *,
     sync: bool,
+    note: Callable[[str], object],
 ) -> RunInfo:
     """Add the long tables of these islands, or of any, if all their segments are here."""
     given, held = _read(folder), to_spans(entries)
     course = given.closing.course(shared.planned(given.files))
     wanted = _wanted(folder, info, info.absent if islands is None else islands)
-    numbers = {
-        island.name: number
-        for number, island in enumerate(course.scenario.islands)
-        if island.name in wanted and not lacking(course.segments(number), held)
-    }
+    numbers = {one.name: at for at, one in enumerate(course.scenario.islands) if one.name in wanted}
+    if late := _names(info, unjudged(info, held)):
+        raise SimulatorError(_UNJUDGED.format(folder=folder, hosts=late))
+    gaps = {name: lacking(course.segments(number), held) for name, number in numbers.items()}
+    if short := _names(info, [span for own in gaps.values() for span in own]):
+        note(_LACKING.format(folder=folder, hosts=short))
+    numbers = {name: number for name, number in numbers.items() if not gaps[name]}
     if not numbers:
         return info
     info = replace(info, absent=[name for name in info.absent if name not in numbers])
@@ -100,6 +124,24 @@ def fill(
     return info
 
 
+def unjudged(info: RunInfo, held: list[KeySpan]) -> list[KeySpan]:
+    """Those of these segments that hold rounds, and that an incomplete folder was not made of."""
+    return [span for span in lacking(held, info.segments) if span[1] < AFTER_THE_END]
+
+
+def is_behind(folder: Path, parts: Iterable[Path]) -> bool:
+    """Whether the folder was gathered before these parts of its run had logged all their rounds."""
+    if (info := saved_info(folder)) is None or info.complete:
+        return False
+    logs = (log.index([part]) for part in parts)
+    return any(own.run.hex() == info.run and unjudged(info, own.spans()) for own in logs)
+
+
+def _names(info: RunInfo, spans: list[KeySpan]) -> str:
+    own = {span[0] for span in spans}
+    return ", ".join(host.name for index, host in enumerate(info.hosts) if index in own)
+
+
 def verdict(folder: Path) -> Verdict:
     """The one that the hosts gave."""
     return _read(folder).verdict
@@ -107,11 +149,23 @@ def verdict(folder: Path) -> Verdict:
 
 def segments(folder: Path, info: RunInfo, islands: Collection[str]) -> list[KeySpan]:
     """Those that these islands' tables are made of, if they are absent."""
-    own = hosts(info, _wanted(folder, info, islands))
+    own = _hosts(info, _wanted(folder, info, islands))
     return [span for span in info.segments if span[0] in own]
 
 
-def hosts(info: RunInfo, islands: Collection[str]) -> list[int]:
+def has_failed_host(info: RunInfo) -> bool:
+    restarted = any(first for _, first, _, _ in info.segments)
+    return restarted or not all(host.final for host in info.hosts)
+
+
+def keepers(info: RunInfo) -> list[str]:
+    """The hosts whose logs are needed. After a failure, any may have the only copy of a part."""
+    if has_failed_host(info):
+        return [host.name for host in info.hosts]
+    return [info.hosts[index].name for index in _hosts(info, info.absent)]
+
+
+def _hosts(info: RunInfo, islands: Collection[str]) -> list[int]:
     """Those that have logged any of these islands."""
     return [
         index

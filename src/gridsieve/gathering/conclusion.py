@@ -68,7 +68,7 @@ class Conclusion:
     def stands(self, folder: Path) -> bool:
         """Whether the folder was gathered from the same segments. A late host may have had more."""
         saved = saved_info(folder)
-        return saved is not None and saved.encode() == self.info.encode()
+        return saved is not None and saved.tells_the_same(self.info)
 
 
 def conclude(

@@ -118,11 +118,13 @@ class Course:
         found = Measured(hits, [], {}, [], [], [])
         if self.live:
             found = measure(self.scenario, self.history, gaps, hits, numbers, self._witnesses)
-        nodes = part.islands[0].nodes
-        found.faults.extend(
-            Fault(*at, node, None, THINNED) for at in gaps.thinned for node in nodes
-        )
+        found.faults.extend(self.thinned_rows(number, gaps.thinned))
         return found
+
+    def thinned_rows(self, number: int, spans: list[Span]) -> list[Fault]:
+        """How ``faults.parquet`` lists these spans of an island."""
+        nodes = self.scenario.islands[number].nodes
+        return [Fault(*span, node, None, THINNED) for span in spans for node in nodes]
 
     @cached_property
     def _runs(self) -> dict[str, RunInfo]:

@@ -11,9 +11,13 @@ from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from gridsieve.gathering import copies
+from gridsieve.gathering.course import Course
+from gridsieve.judge.tables import as_numpy
 from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest, names, results, series
 from gridsieve.runfolder.tables import reader
@@ -94,21 +98,36 @@ def _merge(draft: Path, name: str, wanted: Container[str]) -> Iterator[str]:
                 (draft / own).replace(draft.parent / own)
 
 
-def holds_less(draft: Path, altered: Iterable[str]) -> bool:
-    """Whether the folder's tables, but for ``altered`` files, have rows that the draft lacks."""
-    held = _holdings(draft.parent, {draft.parent / name for name in altered})
-    return bool(held and held - _holdings(draft, set()))
+def holds_less(draft: Path, altered: Iterable[str], course: Course) -> bool:
+    """Whether the folder's tables, but for ``altered`` files, have rows that the draft lacks.
+
+    Those that the run has given up for its budget since then do not count.
+    """
+    thinned = {f"{number:05d}": course.thinned(number) for number in range(len(course.parts))}
+    held = _holdings(draft.parent, {draft.parent / name for name in altered}, thinned)
+    return bool(held and held - _holdings(draft, set(), {}))
 
 
-def _holdings(folder: Path, ignored: set[Path]) -> Counter[tuple[str, ...]]:
+def _holdings(
+    folder: Path, ignored: set[Path], thinned: dict[str, list[series.Span]]
+) -> Counter[tuple[str, ...]]:
     """Each island's rows in each long table, and the isolations."""
     counts = Counter[tuple[str, ...]]()
     for table in series.TABLES:
         for path in set(folder.glob(f"{table}.parquet/[0-9]*.parquet")) - ignored:
             with suppress(*_UNREADABLE), reader(path) as file:
-                counts[table, path.stem.partition("_")[0]] += file.metadata.num_rows
+                island = path.stem.partition("_")[0]
+                counts[table, island] += _rows_outside(file, thinned.get(island, []))
     for path in {folder / "verdicts.parquet"} - ignored:
         with suppress(*_UNREADABLE), reader(path) as file:
             rows = file.read(["verdict", "observer", "subject"]).to_pydict().values()
             counts.update(row for row in zip(*rows, strict=True) if row[0] == "hijacked")
     return counts
+
+
+def _rows_outside(file: pq.ParquetFile, spans: list[series.Span]) -> int:
+    count: int = file.metadata.num_rows
+    for batch in file.iter_batches(columns=["round"]) if spans else ():
+        edges_passed = np.searchsorted(np.ravel(spans), as_numpy(batch["round"], -1), "right")
+        count -= int(np.count_nonzero(edges_passed % 2))
+    return count

@@ -24,7 +24,7 @@ from gridsieve.gathering.sources import (
 )
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log, orders
-from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.info import FORMAT, RunInfo, saved_info
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import (
     Start,
@@ -60,10 +60,11 @@ def gather(
     before, listed = saved_info(folder), manifest.listed(folder)
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
-    in_part = islands is not None or lacking(kept.segments, found.outlines.spans)
-    if kept.absent and in_part and "run.json" not in altered:
-        _restore(found, entries, sync)
-        return absent.fill(folder, kept, entries, islands, workers, sync=sync)
+    if kept.absent and listed and "run.json" not in altered:
+        outdated = lacking(found.outlines.spans, kept.segments) or entries.format < FORMAT
+        if lacking(kept.segments, found.outlines.spans) or not (islands is None or outdated):
+            _restore(found, entries, sync)
+            return absent.fill(folder, kept, entries, islands, workers, sync=sync, note=note)
     if not entries and (listed or kept.rounds_run or is_format_1(folder)):
         _restore(found, entries, sync)
         return kept
@@ -77,8 +78,8 @@ def gather(
     history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
 
     with drafts.begun(folder) as draft:
-        made = _make(draft, found, entries, before, scenario, workers, sync, rival)
-        if made is None or drafts.holds_less(draft, {*altered, *made[2]}):
+        made = _make(draft, found, entries, before, altered, scenario, workers, sync, rival)
+        if made is None:
             _restore(found, entries, sync)
             if not kept.complete or restarts or manifest.problems(folder):
                 note(_KEPT.format(folder=folder))
@@ -117,6 +118,7 @@ def _make(
     found: Sources,
     entries: log.Index,
     before: RunInfo | None,
+    altered: Collection[str],
     scenario: Scenario | None,
     workers: int | None,
     sync: bool,
@@ -150,6 +152,8 @@ def _make(
     lost = {name: digest for one in results for name, digest in one.lost_stores.items()}
     info = summed_up(course.info, results)
     shared.write(draft, course, info, results, records)
+    if drafts.holds_less(draft, {*altered, *course.published.digests}, course):
+        return None
     return info, lost, course.published.digests
 
 

@@ -28,9 +28,9 @@ def move_rows(folder: Path, course: Course, entries: log.Index, most_workers: in
     """For a complete run, whose rows nothing can overrule. The arguments are kept up to date."""
     done, workers = course.published, worth(entries, most_workers)
     own = (one for one in entries.values() if one.path.parent == folder / FOLDER)
-    small = sum(one.size for one in own if one.head.format == FORMAT) < LEAST_LOG_BYTES
-    needless = small and not done.until and not course.scenario.disk_budget_gb
-    if needless or done != published.read(folder, done.run):
+    size = sum(one.size for one in own if one.head.format == FORMAT)
+    frees_room = size >= LEAST_LOG_BYTES or (size and course.scenario.disk_budget_gb)
+    if not (frees_room or done.until) or done != published.read(folder, done.run):
         return
     rounds, reach = course.info.rounds_run, dict[SegmentKey, int]()
     tasks = shares(course, range(len(course.parts)), workers)

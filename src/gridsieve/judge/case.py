@@ -190,7 +190,7 @@ def split(
     if "arrivals" in lacks.tables:  # they are rebuilt from the first lies
         keyed["lies"] = "node"
     for table, key in (("left_out", "observer"), ("claims", "node"), ("arrivals", "node")):
-        if (folder / f"{table}.parquet").exists():
+        if table not in lacks.tables and (folder / f"{table}.parquet").exists():
             keyed[table] = key
     groups = {
         table: tables.locate(folder / f"{table}.parquet", key, damage)

@@ -40,7 +40,14 @@ def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> l
         if rebuilt:
             rows = faults_of_format_1(path, links(scenario, lambda *_: True))
         faults = spans(rows)
-    return faults
+    if not run.thinned or any(fault.kind == THINNED for fault in faults):
+        return faults
+    return faults + [  # 0.4.0 listed none in a folder that began without its long tables
+        FaultSpan(THINNED, *span, node)
+        for island in scenario.islands
+        for span in run.thinned.get(island.name, [])
+        for node in island.nodes
+    ]
 
 
 def spans(rows: Iterable[tuple[Any, ...]]) -> list[FaultSpan]:

@@ -94,7 +94,8 @@ class Timeline(Stretches):
         self.altered = self._any("altered", graph.edges)
         cut = self._any("cut", graph.edges)
         passes = self.running[:, graph.observer] & self.running[:, graph.subject]
-        passes &= ~cut & ~self._any("unfit", graph.edges)
+        self.unfit = self._any("unfit", graph.edges)
+        passes &= ~cut & ~self.unfit
         near = passes & (loss < 1) & (self.delay <= TIMELY + _EPSILON)
         good = near & (loss <= CONNECTS_LOSS + _EPSILON) & (self.delay <= CONNECTS_DELAY + _EPSILON)
         calm: Array = good & good[:, graph.back]

@@ -43,7 +43,8 @@ def unrecorded(folder: Path) -> Unrecorded:
     """Tables that are made today of a log of format 2 lack as much as that format's own."""
     if is_format_1(folder):
         return _FORMAT_1
-    return Unrecorded() if (folder / "arrivals.parquet").exists() else _FORMAT_2
+    arrivals = folder / "arrivals.parquet"  # a second gathering may have left it without a file
+    return Unrecorded() if arrivals.is_file() or any(arrivals.rglob("*.parquet")) else _FORMAT_2
 
 
 def is_format_1(folder: Path) -> bool:

@@ -107,7 +107,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     def tells_the_same(self, other: RunInfo) -> bool:
         """Whether two gatherings found the same run, whichever tables each has made."""
         gathered = {"absent": self.absent, "complete": self.complete, "segments": self.segments}
-        return msgspec.structs.replace(other, **gathered) == self
+        return msgspec.structs.replace(other, **gathered).encode() == self.encode()
 
     def encode(self) -> bytes:
         return as_json(self)

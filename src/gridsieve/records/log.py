@@ -23,6 +23,7 @@ import os
 from array import array
 from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
+from functools import lru_cache
 from pathlib import Path
 from struct import Struct
 from typing import BinaryIO, NamedTuple
@@ -31,7 +32,7 @@ from zlib import crc32
 import msgspec
 import numpy as np
 
-from gridsieve.errors import InputError
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.legacy import rows as old_rows
 from gridsieve.legacy.observations import upgrade_outline
 from gridsieve.records import bulk, packing
@@ -74,16 +75,29 @@ class LogEntry(NamedTuple):
     size: int
 
     def frame(self) -> bytes:
-        return self._read(self.size)
+        """If its file has been replaced since, it may have given up rows."""
+        return self._read(whole=True)
 
     def outline(self) -> Segment:
         """The segment without its rows, notes, stores and snapshots."""
-        return _outline(self._read(_START + self.head.outline_bytes), self.head)
+        return _outline(self._read(whole=False), self.head)
 
-    def _read(self, size: int) -> bytes:
+    def _read(self, *, whole: bool) -> bytes:
         with folders.naming(self.path), self.path.open("rb") as file:
             file.seek(self.offset)
-            return file.read(size)
+            data = file.read(self.size if whole else _START + self.head.outline_bytes)
+            if data.startswith(_LEAD.pack(_MAGIC, self.head.checksum, self.size - _LEAD.size)):
+                return data
+            status = os.fstat(file.fileno())
+        version = status.st_ino, status.st_size, status.st_mtime_ns
+        if (moved := _by_key(self.path, version).get(self.head.key, self)) == self:
+            raise SimulatorError(f"{self.path}: this log has lost a segment")
+        return moved._read(whole=whole)
+
+
+@lru_cache(maxsize=8)
+def _by_key(path: Path, version: object) -> dict[SegmentKey, LogEntry]:
+    return {entry.head.key: entry for entry in entries(path)}
 
 
 class Index(Mapping[SegmentKey, LogEntry]):
@@ -91,6 +105,7 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def __init__(self) -> None:
         self.run = b""
+        self.format = FORMAT  # the oldest among them
         self._files: dict[Path, int] = {}
         self._paths: list[Path] = []
         self._rows = bytearray()
@@ -111,6 +126,7 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def put(self, entry: LogEntry) -> None:
         (self.run, key, first, islands, *rest), path, offset, size = entry
+        self.format = min(self.format, entry.head.format)
         if (file := self._files.setdefault(path, len(self._paths))) == len(self._paths):
             self._paths.append(path)
         places = self._places[key.host, key.incarnation]

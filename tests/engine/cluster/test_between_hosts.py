@@ -469,6 +469,28 @@ def test_a_host_that_has_left_rejoins_while_it_is_cut_off(three, part, amiss, tm
     assert max(first.rounds_of("isle-1/0")) > back
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_host_that_has_left_lets_none_stand_in_whichever_disk_it_has(three, part, amiss, disk):
+    first, second, third = three(0, CUT_OFF, "--wait", 6)
+    folder = second.out / "host-1"
+    wait_for((folder / "records/part.json").exists)
+    before_leaving = (folder / "records/part.json").read_bytes()
+    second.process.terminate()
+    second.ends(0)
+    amiss.touch()
+    if disk == "empty":
+        shutil.rmtree(folder)
+    else:
+        (folder / "records/part.json").write_bytes(before_leaving)
+    second = part(1, 3, *PACE, "--wait", 6)
+    second.says("started")
+    operator.stop(third.out)
+    for host in second, third:
+        host.ends(3)
+        assert "has not taken the records" in host.text
+    first.kill()
+
+
 def test_a_host_that_leaves_does_not_say_that_host_0_has_what_it_has_not(three):
     first, second, _ = three(0, "")
     first.kill()

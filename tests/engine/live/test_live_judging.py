@@ -80,6 +80,20 @@ def test_a_judge_that_is_stopped_after_its_first_answer_holds_up_no_verdict(star
     assert_judged_as_it_ran(run)
 
 
+def test_a_killed_judge_is_replaced_so_that_fail_fast_still_ends_the_run(start, write):
+    write(scenario(ENDLESS).replace("round_ms = 20", "round_ms = 5"))
+    run = start("out", "--policy", "average", "--fail-fast")
+    run.says("started")
+    (process,) = wait_for(lambda: list(filter(is_judge, run.family())))
+    process.kill()
+    run.says("a new one takes over")
+    lie = {"do": "hijack", "nodes": ["isle-0/0"], "attack": "constant", "share": 0.0}
+    operator.inject(run.out, lie)
+    run.ends(1)
+    assert run.summary["rounds_run"] < ENDLESS
+    assert_judged_as_it_ran(run)
+
+
 def test_host_0_is_told_what_breaks_on_another_host(part, write):
     weak = '[[island]]\nname = "weak"\ncontrollers = 4\ndegree = [3, 3]\npolicy = "average"\n'
     write(scenario(ENDLESS, hijack(20, "weak/0")).replace("round_ms = 20", "round_ms = 5") + weak)

@@ -1,10 +1,19 @@
 """This machine's side of ``run --hosts`` and ``gather --hosts``."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import (
+    AbstractContextManager,
+    ExitStack,
+    closing,
+    contextmanager,
+    nullcontext,
+    suppress,
+)
 from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from gridsieve.engine.cluster import saved as parts
 from gridsieve.engine.cluster.client import Caller, Pool
@@ -25,7 +34,7 @@ from gridsieve.engine.cluster.peer import Cluster
 from gridsieve.engine.cluster.saved import Out, PartFile, run_in
 from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
-from gridsieve.engine.live.concluding import give_verdict
+from gridsieve.engine.live.concluding import fit_to_disk, give_verdict
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.launcher import Launcher, gathering
 from gridsieve.engine.live.part import Part
@@ -36,11 +45,13 @@ from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
 from gridsieve.gathering import absent
 from gridsieve.gathering.conclusion import Judge, ask_each, supply
-from gridsieve.gathering.follower import Follower
-from gridsieve.records.info import saved_info
+from gridsieve.gathering.follower import Follower, Holdings
+from gridsieve.gathering.outlines import joined, lacking
+from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.mark import Mark, difference
 from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import manifest, names
+from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 from gridsieve.system.interrupts import Interrupts
@@ -173,16 +184,37 @@ def _consult(
     verdicts: Verdicts,
     note: Callable[[str], None],
 ) -> None:
-    """Get the verdict if the folder has no final one, and then the logs of any named islands."""
-    if not manifest.listed(out) or ((info := saved_info(out)) and info.contested and info.absent):
+    """Get the verdict if the folder has no final one, and then the logs of any named islands.
+
+    The caller holds the first of the folders ``here``.
+    """
+    info, held = saved_info(out), partial(_holdings, judges)
+    if not manifest.listed(out) or (info and info.absent and _is_open(info, held().values())):
+        if info and info.absent and verdicts.islands is not None:  # a new verdict needs new tables
+            made = (name for host in info.hosts for name in host.islands if name not in info.absent)
+            verdicts.islands += made
         others = [one for one in here if one != out]
-        give_verdict(out, None, judges, verdicts, note, others, _holding)
+        holding = nullcontext if here[0] == out else _holding
+        give_verdict(out, None, judges, verdicts, note, others, holding)
+    elif info and info.absent and manifest.is_as_sealed(out, "scenario.toml"):
+        whole = replace(info, complete=not absent.has_failed_host(info))
+        fit_to_disk(out, read_resolved(out / "scenario.toml"), whole, verdicts, note)
     info = saved_info(out)
     if info is None or not info.absent:
         verdicts.islands = None
     elif verdicts.islands:
-        held = ask_each(list(judges.values()), lambda judge: judge.holdings())
-        supply(judges[here[0]], absent.segments(out, info, verdicts.islands), held)
+        supply(judges[here[0]], absent.segments(out, info, verdicts.islands), held())
+
+
+def _holdings(judges: dict[Path, Judge]) -> dict[Judge, Holdings]:
+    return ask_each(list(judges.values()), lambda judge: judge.holdings())
+
+
+def _is_open(info: RunInfo, held: Iterable[Holdings]) -> bool:
+    """Whether a verdict was left open, or the hosts now have more than it rests on."""
+    spans = joined(span for own in held for span in own.spans)
+    more_stores = lacking(spans, info.segments) and not lacking(info.segments, spans)
+    return bool(info.contested or absent.unjudged(info, spans) or more_stores)
 
 
 def _holding(out: Path) -> AbstractContextManager[None]:
@@ -193,7 +225,7 @@ def _holding(out: Path) -> AbstractContextManager[None]:
 def _take_out(part: Part, out: Path, verdicts: Verdicts, taken: ExitStack) -> bool:
     """On a shared file system, host 0 may still hold the run folder, or have finished it."""
     with suppress(InputError, OSError):
-        if not manifest.listed(out):
+        if not manifest.listed(out) or absent.is_behind(out, [part.folder]):
             folders.make(out)
             taken.enter_context(gathering(out, verdicts, [part.folder]))
             verdicts.stood_in = out

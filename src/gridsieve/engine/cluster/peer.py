@@ -7,6 +7,7 @@ import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from hashlib import blake2b
 from pathlib import Path
 from threading import Lock
@@ -133,8 +134,9 @@ class Cluster(Peers):
         turned_away = self._server.turned_away
         self._joining = Joining(self._outset(), roll_call, turned_away, time.monotonic())
         found = asking.find_run(self._loop, self._caller, self._joining, interrupts)
-        if saved is not None and saved.left:
-            self._start(self._server.take_back_vote(), self._exits)
+        if part.host and found.terms is not None:
+            may_have_left = partial(parts.may_have_left, held, part.host, saved)
+            self._start(self._server.take_back_vote(may_have_left), self._exits)
         self._caller.mark = part.mark(found.nonce)
         copies.require_own(part.folder, self._caller.mark)
         self._terms, self._origin = found.terms, found.origin

@@ -175,7 +175,7 @@ def log_stores(
     They are ``offered`` if the host has not come back to run, but only to be gathered from.
     """
     last = of_rounds(held.after(SegmentKey(host, saved.incarnation, -1)))[-1:]
-    if not last or log.decode(held.frames(last)[0], range(0)).end is None:
+    if not _has_end(held, last):
         stores = read_stores(folder, saved.nodes)
         disk = 1 + crc32(msgspec.msgpack.encode(stores)) // 2  # a snapshot must not pass for it
         key = SegmentKey(host, disk * AFTER_THE_END + saved.incarnation, 0)
@@ -183,6 +183,20 @@ def log_stores(
         recorder.add(*[Offered(0)] * offered)
         recorder.add(*{c.injected.id: c.injected for c in orders.read(folder, saved.run)}.values())
         recorder.close(0, "finished", stores)
+
+
+def may_have_left(held: HostLog, host: int, saved: Saved | None) -> bool:
+    """Whether an earlier start of a host may have left, given what its disk had ``saved``.
+
+    An empty disk cannot rule that out. An old one is put right by the log that was fetched back.
+    """
+    lasts = {key.incarnation: key for key in of_rounds(held.of_host(host))}
+    earlier = list(lasts.values())[:-1]
+    return saved is None or saved.left or any(_has_end(held, [key]) for key in earlier)
+
+
+def _has_end(held: HostLog, keys: list[SegmentKey]) -> bool:
+    return any(log.decode(frame, range(0)).end for frame in held.frames(keys))
 
 
 def of_rounds(keys: list[SegmentKey]) -> list[SegmentKey]:

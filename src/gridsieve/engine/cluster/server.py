@@ -71,7 +71,7 @@ class Server:
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
         self._is_dismissed = False
         self._is_for_host_0: bool | None = None
-        self._has_left_vote = False
+        self._has_left_vote: Callable[[], bool] = bool
         self._collected = 0.0  # when somebody last asked for records, on the monotonic clock
         self._needed = 0.0  # when somebody last showed that it will
         self._looking_up: set[int] = set()
@@ -92,15 +92,16 @@ class Server:
         self._serve_until(lambda: self._is_dismissed, interrupts)
         return self._is_dismissed
 
-    async def take_back_vote(self) -> None:
+    async def take_back_vote(self, may_have_left: Callable[[], bool] = lambda: True) -> None:
         """After a ``Leave``. Once host 0 has ended, it may have counted that vote."""
-        self._has_left_vote, client = True, Client(self._caller, 0)
+        self._has_left_vote, client = may_have_left, Client(self._caller, 0)
         welcome = await client.insist(lambda: client.ask(Status(terms=True), Welcome), lambda: True)
-        self._has_left_vote = welcome is None or welcome.position == math.inf
+        if welcome is not None and welcome.position != math.inf:
+            self._has_left_vote = bool
 
     async def votes_for(self, host: int) -> bool:
         """The answer to a ``Claim``. The first one settles the side."""
-        if self._has_left_vote and host:
+        if host and self._has_left_vote():
             return False
         if self._is_for_host_0 is None:
             self._is_for_host_0 = host == 0

@@ -8,7 +8,8 @@ from pathlib import Path
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering import absent
-from gridsieve.gathering.conclusion import Conclusion, Judge, conclude
+from gridsieve.gathering.conclusion import Judge, conclude
+from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import sizes
 from gridsieve.scenario.model import Scenario
 
@@ -32,9 +33,8 @@ def give_verdict(
         verdicts.tell(found.verdict)
         if any(info.complete for info in found.sources.gathered):  # its tables never shrink
             verdicts.islands = None
-        elif verdicts.islands is None and not _has_room(out, found):
-            note("this disk has no room for all hosts' logs and their tables")
-            verdicts.islands = []
+        else:
+            fit_to_disk(out, found.course.scenario, found.info, verdicts, note)
         if verdicts.islands is not None:
             with holding(out):
                 absent.seal(found)
@@ -45,10 +45,15 @@ def give_verdict(
         verdicts.islands = None
 
 
-def _has_room(out: Path, found: Conclusion) -> bool:
-    controllers, rounds = found.verdict.controllers, found.info.rounds_run
-    needed = sizes.peak_bytes(found.course.scenario, controllers, rounds)
-    needed *= 1 if found.info.complete else 2  # the logs then stay beside the tables
+def fit_to_disk(
+    out: Path, scenario: Scenario, info: RunInfo, verdicts: Verdicts, note: Callable[[str], None]
+) -> None:
+    """If all long tables are wanted and would not fit, ask for none."""
+    controllers = sum(island.size for island in scenario.islands)
+    needed = sizes.peak_bytes(scenario, controllers, info.rounds_run)
+    needed *= 1 if info.complete else 2  # the logs then stay beside the tables
     needed += controllers * sizes.STORE_BYTES
     disk = next(one for one in (out, *out.absolute().parents) if one.exists())
-    return len(found.info.hosts) == 1 or needed <= shutil.disk_usage(disk).free
+    if verdicts.islands is None and len(info.hosts) > 1 and needed > shutil.disk_usage(disk).free:
+        note("this disk has no room for all hosts' logs and their tables")
+        verdicts.islands = []

@@ -30,7 +30,11 @@ from gridsieve.system import workers as pools
 from gridsieve.system.children import Child, ending, portable
 
 PROCESS_NAME = "gridsieve-judge"
-_STOPPED = "judging as the run goes on has stopped, so the verdict will take longer: {}"
+_STOPPED = (
+    "judging as the run goes on has stopped, and with it --fail-fast and any budget of disk. "
+    "The verdict will take longer: {}"
+)
+_REPLACED = "the judge's process {}, so a new one takes over"
 _LEAST_PATIENCE_S = 1.0
 _LOADED_ON_FIRST_USE = "numpy.ma", "pyarrow.compute"  # a short run's verdict would wait for them
 
@@ -43,12 +47,14 @@ class _News(NamedTuple):
 
 
 class LocalJudge:
-    """If the process dies or starves, the launcher judges from the log itself."""
+    """A process that dies is replaced. Failing that, the launcher judges from the log itself."""
 
     def __init__(self, part: Part, workers: int | None) -> None:
         self.judged: dict[int, int] = {}  # rounds, by island
         self._new = partial(Follower, part.folder, part.scenario, workers)
-        self._child = Child(partial(_serve, self._new, part))
+        self._serve = partial(_serve, self._new, part.host, not part.waits)
+        self._child = Child(self._serve)
+        self._is_replaceable = True  # unless it is a replacement that has yet to be heard
         self._instead: Follower | None = None
         self._following = True
         self._cpu_s = 0.0
@@ -61,10 +67,9 @@ class LocalJudge:
                 while self._following and self._child.pipe.poll():
                     found, self.judged = self._child.pipe.recv()
                     seen += found
+                    self._is_replaceable = True
             except (EOFError, OSError):
-                self._following, self._instead = False, self._new()
-                how = ending(self._child.process.wait())
-                seen.append(Note(0, _STOPPED.format(f"its process {how}")))
+                seen.append(Note(0, self._replace(ending(self._child.process.wait()))))
         self._cpu_s = max([self._cpu_s, *(s.seconds for s in seen if isinstance(s, CpuSpent))])
         return seen
 
@@ -91,6 +96,17 @@ class LocalJudge:
 
     def end(self) -> None:
         self._child.close()
+
+    def _replace(self, how: str) -> str:
+        """Says what was done. The launcher has threads by now, so it must not fork."""
+        if self._is_replaceable:
+            self._is_replaceable = False
+            with suppress(OSError):
+                self._child.close()
+                self._child = Child(self._serve, fresh=True)
+                return _REPLACED.format(how)
+        self._following, self._instead = False, self._new()
+        return _STOPPED.format(f"its process {how}")
 
     def _call(self, method: Callable[..., T], *arguments: object) -> T:
         with self._lock:
@@ -122,7 +138,7 @@ class LocalJudge:
                 raise TimeoutError
 
 
-def _serve(new: Callable[[], Follower], part: Part, pipe: Connection) -> None:
+def _serve(new: Callable[[], Follower], host: int, strict: bool, pipe: Connection) -> None:
     with suppress(OSError):
         Path("/proc/self/comm").write_text(PROCESS_NAME)
     _drop_inherited(pipe.fileno())
@@ -131,9 +147,9 @@ def _serve(new: Callable[[], Follower], part: Part, pipe: Connection) -> None:
     followers, asked = [new()], Event()
 
     def follow() -> None:
-        _give_way(strict=not part.waits)
+        _give_way(strict)
         try:
-            _follow(followers[0], part.host, pipe, asked)
+            _follow(followers[0], host, pipe, asked)
         except Exception as error:  # the run is worth more, and `verify` will meet the error again
             followers[0] = new()
             with suppress(ConnectionError):

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack
 from gridsieve.judge.setting import Setting
@@ -19,6 +20,12 @@ class LinkOfLiar:
 
     def connected(self, chunk: Chunk) -> Array:
         result: Array = self._bound[chunk.stretch]
+        return result
+
+    def stayed_connected(self, chunk: Chunk) -> Array:
+        """Thinned rounds count like those before them, since no event began or ended in them."""
+        last_kept = windows.latest(~self._timeline.thinned)[chunk.stretch]
+        result: Array = self._bound[last_kept] & ~self._timeline.unfit[chunk.stretch, self.edge]
         return result
 
     def lied(self, chunk: Chunk) -> Array:

@@ -40,16 +40,19 @@ class BrokenSensors:
     def _sheets(self) -> list[sheets.DataSheet[float]]:
         return sheets.by_node(self._setting.case.settings, self._setting.case.island)
 
-    def see(self, chunk: Chunk) -> None:
+    def see(self, chunk: Chunk) -> int:
+        """Returns in how many of the new rounds a mark was owed."""
+        owed_rounds = 0
         for sensor in ("voltage", "current"):
             if hits := [
                 (node, hit)
                 for node, hit in self._hits
                 if hit.event.sensor == sensor and hit.start < chunk.stop and hit.until > chunk.first
             ]:
-                self._judge(chunk, sensor, hits)
+                owed_rounds += self._judge(chunk, sensor, hits)
+        return owed_rounds
 
-    def _judge(self, chunk: Chunk, sensor: str, hits: list[tuple[int, CaseHit]]) -> None:
+    def _judge(self, chunk: Chunk, sensor: str, hits: list[tuple[int, CaseHit]]) -> int:
         """The rounds in which a mark is owed add up, until it is given or the fault is long over.
 
         A fault that is so small that it shows only as a change need be named only once: from then
@@ -84,6 +87,7 @@ class BrokenSensors:
         stands = self._must_stand(chunk, sensor, named, glaring & ~limited[:, graph.subject])
         lapsed = stands & counts & (held == TRUSTED) & (waited <= PHYSICS)
         self._ledger.sweep(chunk, _CLAUSE, lapsed, describe_lapse)
+        return int(owed[chunk.new].any(axis=1).sum())
 
     def _must_stand(self, chunk: Chunk, sensor: str, named: Array, shows: Array) -> Array:
         """Where a mark was given for a fault that has shown ever since, whatever the link did.

@@ -20,6 +20,7 @@ from gridsieve.judge.terms import (
     VERDICT_NAMES,
     Array,
 )
+from gridsieve.records.faults import THINNED
 
 _FALSE_ISOLATION = "no honest node is isolated"
 
@@ -34,7 +35,9 @@ class Stale(Check):
 
     def learn(self) -> None:
         case = self.setting.case
-        tested = case.hits or case.faults or len(case.syncs) or self.timeline.rough.any()
+        faults = any(fault.kind != THINNED for fault in case.faults)
+        rough = self.timeline.rough[~self.timeline.thinned].any()
+        tested = case.hits or faults or len(case.syncs) or rough
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
 
     def see(self, chunk: Chunk) -> None:

@@ -26,6 +26,7 @@ _CLASS: Final = (
     "{} is a live run of a class, whose globals may have changed since. "
     "So both sides were run again, and these figures are not that folder's."
 )
+_THINNED: Final = "{} has thinned rounds, so both sides were run again, and keep every round."
 
 
 class Twins(NamedTuple):
@@ -42,7 +43,7 @@ class Twins(NamedTuple):
                 f"run of the rig, or simulate both: {words} --set rig=unset --out DIR"
             )
         control = policies.without_foreign_options(scenario.control)
-        scenario = structs.replace(scenario, control=control)
+        scenario = structs.replace(scenario, control=control, disk_budget_gb=None)
         attacked = api.resolve(scenario, rounds=stored.verdict.rounds_run) if stored else scenario
         events = [
             event
@@ -67,6 +68,8 @@ class Twins(NamedTuple):
         live = stored.verdict.engine != "virtual"
         if live and plugins.needs_fork(self.attacked):
             return [made(self.attacked, FOLDERS[0]), twin], [_CLASS.format(stored.folder)]
+        if stored.verdict.verifiable < 1 and not live and _has_todays_mark(stored):
+            return [made(self.attacked, FOLDERS[0]), twin], [_THINNED.format(stored.folder)]
         if live and _has_todays_mark(stored):
             return [stored, twin], [_LIVE]
         users_code = plugins.specs(self.attacked) or self.attacked.programs

@@ -1,0 +1,123 @@
+"""How a run's records are kept changes no answer, and no command loses a result.
+
+A virtual run's segments are played to each host's own judge, which thins them as in a live run.
+GRIDSIEVE_SEEDS=FIRST:END chooses other seeds.
+"""
+
+import json
+import os
+import random
+
+import pytest
+from follow_rigs import Host, as_live, frames_of
+from log_rigs import save
+
+from gridsieve import judge
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live.concluding import give_verdict
+from gridsieve.engine.live.launcher import gathering
+from gridsieve.engine.verdicts import Verdicts
+from gridsieve.gathering.gather import gather
+from gridsieve.records import log
+from gridsieve.records.info import saved_info
+from gridsieve.records.observations import Thinned
+
+SEEDS = range(*map(int, os.environ.get("GRIDSIEVE_SEEDS", "0:3").split(":")))
+ROUNDS, ISLANDS = 4500, "ab"
+
+
+def drawn_event(draw, island):
+    at = draw.randrange(250, 1200)
+    until = draw.choice([{}, {"until": at + draw.randrange(20, 2500)}])
+    node = {"at": at, "nodes": [f"{island}/{draw.randrange(5)}"]}
+    hijack = node | until | {"do": "hijack", "every": draw.choice([1, 40, 300, 700])}
+    return draw.choice(
+        [
+            hijack | {"attack": "offset", "share": 0.01},
+            hijack | {"attack": "constant", "share": 0.0},
+            hijack | {"attack": "forge", "share": 0.9},
+            node | until | {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.05},
+            node | until | {"do": "cut"},
+            node | {"do": "pause", "until": at + 60},
+            {"at": 2500, "do": "load", "island": island, "scale": draw.choice([1.3, 2.4])},
+        ]
+    )
+
+
+def drawn_plan(draw):
+    return scenarios.from_dict(
+        {
+            "rounds": ROUNDS,
+            "seed": draw.randrange(1000),
+            "disk_budget_gb": draw.choice([1e-4, 1e-4, 1e-3, 1.0]),
+            "control": {"policy": draw.choice(["screened", "screened", "trim"])},
+            "network": {"loss": draw.choice([0, 0, 0.05])},
+            "island": [{"name": name, "controllers": 5, "degree": 4} for name in ISLANDS],
+            "event": [drawn_event(draw, name) for name in ISLANDS if draw.random() < 0.65],
+            "expect": {"held": draw.sample(judge.PROMISES, 1), "at_most": {"false_alarms": 0}},
+        }
+    )
+
+
+def played(plan, segments, folder, index):
+    """The host, once it has logged these and whatever its judge has ordered."""
+    host = Host(folder, plan, index)
+    for segment in (one for one in segments if one.key.host == index):
+        segment.observations += [one for one in host.findings if isinstance(one, Thinned)]
+        host.findings.clear()
+        host.take(log.encode("a run", segment))
+    return host
+
+
+def answers(verdict):
+    """What no way of keeping the records may change."""
+    found = {key: verdict[key] for key in ("status", "promises", "liars", "incidents")}
+    violations = {name: one["violations"] for name, one in verdict["findings"].items()}
+    return found | {"gate": verdict["gate"]["status"], "violations": violations}
+
+
+def results(folder):
+    return {path.read_bytes() for name in ("summary*", "report*") for path in folder.glob(name)}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(seed, shell):
+    draw, top = random.Random(seed), shell.folder
+    plan = drawn_plan(draw)
+    lost_at = draw.choice([ROUNDS, ROUNDS, draw.randrange(3000, ROUNDS)])
+    segments = as_live(frames_of(plan, top / "virtual", rounds=100), plan)
+    segments = [one for one in segments if one.key.host == 0 or one.rounds <= lost_at]
+    gather(save(top / "whole", segments), workers=1, sync=False)
+    judge.save(whole := judge.judge(top / "whole", workers=1), top / "whole")
+    right = answers(json.loads((top / "whole/summary.json").read_bytes()))
+
+    out, verdicts = top / "run", Verdicts(workers=1, islands=draw.choice([None, []]))
+    hosts = [played(plan, segments, one, at) for at, one in enumerate([out, out / "host-1"])]
+    with gathering(out, verdicts):
+        give_verdict(out, plan, {one.folder: one.judge for one in hosts}, verdicts, pytest.fail)
+    judge.save(verdicts.on(out), out)
+    own = (out / "summary.json").read_bytes()
+    assert answers(json.loads(own)) == right
+
+    def gives_the_answers(*words):
+        said = shell(*words, "--json", "--workers", 1, expect=whole.exit_code).stdout
+        assert answers(json.loads(said)) == right, words
+
+    if log.files(out):
+        gives_the_answers("gather", "elsewhere", "run", "--no-report")
+    gatherings = [["--no-tables"], ["--island", "a"], ["--island", "b"], ["--no-report"], []]
+    for options in draw.sample(gatherings, 3):
+        gives_the_answers("gather", "run", *options)
+        assert (out / "summary.json").read_bytes() == own
+    for name in saved_info(out).absent:
+        gives_the_answers("gather", "run", "--island", name)
+    for command in draw.sample(["verify", "report", "export", "gather"], 4):
+        (shell if command in ("report", "export") else gives_the_answers)(command, "run")
+        assert (out / "summary.json").read_bytes() == own
+
+    before = results(out)
+    (top / "told.toml").write_text('[[fault]]\ndo = "pause"\nnodes = ["a/0"]\nat = 5\nuntil = 9\n')
+    gives_the_answers("verify", "run", "--outside", "told.toml")
+    gives_the_answers("gather", "run")
+    assert len(json.loads((out / "summary.json").read_bytes())["outside"]) == 1
+    assert (before <= results(out)) == bool(saved_info(out).thinned)
