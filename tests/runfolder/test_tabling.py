@@ -105,3 +105,15 @@ def test_a_span_that_is_damaged_before_the_end_is_named(halfway):
     gather(halfway, workers=1)
     (problem,) = manifest.problems(halfway)
     assert problem.startswith("plant.parquet/00001.parquet is damaged")
+
+
+@pytest.mark.parametrize("own", ["finished", "halfway", "whole logs"])
+def test_a_damaged_span_gives_way_to_a_true_copy_or_a_whole_log(halfway, start, expected, own):
+    flip(halfway / "plant.parquet/00001.parquet", 60)
+    other = shutil.copytree(start, halfway.with_name("other"))
+    if own == "finished":
+        gather(other, workers=1)
+        (other / "links.parquet").unlink()
+    folder, part = (halfway, other) if own == "halfway" else (other, halfway)
+    gather(folder, [part], workers=1)
+    assert records(folder) == expected

@@ -7,6 +7,7 @@ logs stay until the manifest is synced, so gathering can be cut short and repeat
 """
 
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from pathlib import Path
 
 from gridsieve import scenario as scenarios
@@ -144,7 +145,9 @@ def _make(
     whole = course.info.complete or history.is_whole_but_for_restarts
     if before is not None and before.complete and not whole:
         return None
-    course.published = published.resume(draft, found.folders, history.run)
+    course.published = published.resume(
+        draft, found.folders, history.run, partial(_tabled, entries)
+    )
     if sync and course.info.complete and not (folder / names.MANIFEST).exists():
         tabling.move_rows(folder, course, entries, workers)
     disks = found.disks(course.scenario.events) if course.live else []
@@ -155,6 +158,11 @@ def _make(
     if drafts.holds_less(draft, {*altered, *course.published.digests}, course):
         return None
     return info, lost, course.published.digests
+
+
+def _tabled(entries: log.Index) -> int:
+    """The round up to which any of these segments has given up its rows to tables."""
+    return max((log.decode(entry.frame(), ()).tabled for entry in entries.values()), default=0)
 
 
 def _scenario_files(sources: list[Path]) -> dict[str, bytes]:

@@ -234,7 +234,10 @@ class History:
             self._check_rejoins(host)
         if scenario.open_ended:
             due = [event.at for event in scenario.events]
+            profiles = [memoryview(series.rounds).cast("i") for series in scenario.series]
+            due += [rows[0] for rows in profiles]
             if scenario.expect:  # a gate needs their ends too
+                due += [rows[-1] for rows in profiles]
                 ends = (event.until or 0 for event in scenario.events)
                 due += [until for until in ends if until < scenario.rounds]
             rounds = max(1, self.rounds, *(at + 1 for at in due))

@@ -19,12 +19,18 @@ def _outages(setting: Setting, nodes: Array) -> list[range]:
 
 
 def unrun_events(setting: Setting) -> set[int]:
-    """The events that began or ended while it had no plant."""
-    outages = _outages(setting, setting.timeline.plantless)
+    """The events that began or ended while it had no plant, or while a node of theirs was dead."""
+    timeline = setting.timeline
+    outages = _outages(setting, timeline.plantless)
+    dead = {
+        name: _outages(setting, timeline.unrecorded[:, [node]])
+        for node, name in enumerate(setting.graph.names)
+    }
     return {
         hit.number
         for hit in setting.case.hits
-        if any(hit.start in outage or hit.until in outage for outage in outages)
+        for outage in outages + ([] if hit.event.kind.moves_grid else dead.get(hit.node, []))
+        if hit.start in outage or hit.until in outage
     }
 
 

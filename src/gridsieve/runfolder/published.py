@@ -1,15 +1,17 @@
 """``records/tabled``: how far the rows of a run that is being gathered are in its tables."""
 
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cache, partial
+from itertools import starmap
 from pathlib import Path
 from zlib import crc32
 
 import msgspec
 
 from gridsieve.records.raw import FOLDER
-from gridsieve.runfolder import names
+from gridsieve.runfolder import manifest, names
 from gridsieve.runfolder.assembly import Tabled
 from gridsieve.system import folders
 
@@ -36,15 +38,27 @@ class Published(msgspec.Struct):
         folders.replace(folder / FOLDER / names.TABLED, _checksum(content) + content)
 
 
-def resume(draft: Path, sources: Iterable[Path], run: str) -> Published:
-    """What an earlier gathering had published. Another folder's files are copied to the draft."""
-    found = {source: read(source, run) for source in sources}
-    source = max(found, key=lambda one: found[one].until)
-    for name in found[source].digests if source != draft.parent else ():
-        if (source / name).exists():  # else the manifest names it as missing
+def resume(draft: Path, sources: Sequence[Path], run: str, needed: Callable[[], int]) -> Published:
+    """What an earlier gathering had published. Another folder's files are copied to the draft.
+
+    If a file has no true copy, less will do, as long as it has the rounds that are ``needed``
+    because no log has their rows. Otherwise the manifest will name that file.
+    """
+    found = sorted((read(source, run) for source in sources), key=lambda one: -one.until)
+    holders = cache(partial(_holder, sources))
+    whole = (one for one in found if all(starmap(holders, one.digests.items())))
+    chosen = next(whole, Published(run))
+    if chosen.until < found[0].until and chosen.until < needed():
+        chosen = found[0]
+    for name, digest in chosen.digests.items():
+        if (source := holders(name, digest)) and source != draft.parent:
             (draft / name).parent.mkdir(exist_ok=True)
             shutil.copyfile(source / name, draft / name)
-    return found[source]
+    return chosen
+
+
+def _holder(sources: Sequence[Path], name: str, digest: str) -> Path | None:
+    return next((one for one in sources if not manifest.differences(one, {name: digest})), None)
 
 
 def read(folder: Path, run: str) -> Published:
