@@ -140,3 +140,9 @@ def test_voltages_and_currents_alone_give_no_all_clear(wide, shell):
 def test_a_doubtful_heading_is_refused(wide, tmp_path, old, new, words):
     with pytest.raises(gridsieve.InputError, match=words):
         screened(wide.rename(columns=lambda name: name.replace(old, new)), tmp_path)
+
+
+def test_ideal_sensors_pass_in_a_runs_own_readings(tmp_path):
+    keys = "voltage_noise", "current_noise", "voltage_error", "current_error", "line_error"
+    grid = {"rounds": 60, "island": [{"controllers": 6}], "sensors": dict.fromkeys(keys, 0)}
+    assert screen(grid, readings(grid, tmp_path)[1]).exit_code == 0

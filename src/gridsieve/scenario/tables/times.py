@@ -119,7 +119,11 @@ class Times:
                 raise self.doubt("periods of any length; give step_s, or save to_timestamp()")
             if self._column not in table.durations:
                 self._unit = SECONDS_IN[profile.time_unit or self._unit_name(heading, stated)]
-        elif self.kind == "clock" and first.count(":") == 1 and re.search(r"(?i)\bmm?:ss", heading):
+        elif (
+            self.kind == "clock"
+            and first.count(":") == 1
+            and re.search(r"(?i)(?<!:)\bm(m|in\w*)?:s", heading)
+        ):
             raise self.doubt('minutes and seconds; give time_format = "%M:%S", or "%H:%M"')
         if self.kind == "clock" and not self._named:
             self._check_for_a_date()

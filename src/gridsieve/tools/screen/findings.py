@@ -19,6 +19,8 @@ from gridsieve.control.sensing.sensors import Sensors
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError
 from gridsieve.judge.terms import Array
+from gridsieve.records.rounding import STEP
+from gridsieve.scenario import sheets
 from gridsieve.scenario.model import Island, Scenario
 from gridsieve.scenario.rigs import lines_at
 from gridsieve.scenario.tables.cells import listed
@@ -128,7 +130,7 @@ class _IslandScreen:
 
     def _rounded(self, of_lines: bool) -> Island:
         """The island, with each column's last digit added to its sensor's own rounding."""
-        island, usual = deepcopy(self._island), self._scenario.sensors
+        island = deepcopy(self._island)
         steps: dict[tuple[str, str], float] = defaultdict(float)
         for (name, what, to), series in self._series.items():
             is_exact = not np.ptp(series.values) and (
@@ -136,9 +138,10 @@ class _IslandScreen:
             )
             if not is_exact and (what != "current" or bool(to) == of_lines):
                 steps[name, what] = max(steps[name, what], series.step)
-        for name, node in zip(self._names, [*island.converters, *island.meters], strict=True):
-            volts = usual.resolution_v if node.resolution_v is None else node.resolution_v
-            amperes = usual.resolution_a if node.resolution_a is None else node.resolution_a
+        nodes, stated = [*island.converters, *island.meters], sheets.by_node(self._scenario, island)
+        for name, node, sheet, kw in zip(self._names, nodes, stated, island.base_kw, strict=True):
+            volts = _step(sheet.voltage_step, sheet.voltage_noise) * island.volts
+            amperes = _step(sheet.current_step, sheet.current_noise) * 1000 * kw / island.volts
             node.resolution_v = volts + steps[name, "voltage"]
             node.resolution_v += 0.0 if of_lines else steps[name, "setpoint"]
             node.resolution_a = amperes + steps[name, "current"]
@@ -286,6 +289,11 @@ class _IslandScreen:
             others = sorted({self._names[other] for at in spell for other in others_at[at]})
             first, last = (self._log.time(int(self._rows[at])) for at in spell[[0, -1]])
             yield Finding(self._names[node], test, others, first, last, len(spell))
+
+
+def _step(stated: float, noise: float) -> float:
+    """A run's records round a reading and its setpoint, which shows where no noise covers it."""
+    return stated + (2 * STEP if noise < STEP else 0.0)
 
 
 def _rounds(seconds: Array, step_s: float) -> list[int]:
