@@ -8,4 +8,4 @@ Found by a model that tested 8f5c3ec1. It cleared a converter that was polled mo
 
 **Test.** tests/tools/screen/test_loggers.py.
 
-**Cost.** A slow log's row that falls within milliseconds of a load step can now be a finding of one sample, on a site with dynamics too.
+**What failed.** The first version accused healthy converters whenever a row fell just after a load step, as a model that tested it showed. Such a node now needs two false samples in a row. `test_a_slow_logs_row_may_fall_into_a_transient`.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from hashlib import sha256
 
 import numpy as np
 import psutil
@@ -22,18 +23,23 @@ NAMING = {
 }
 
 
-def refusal(shell, *words):
+def capped(shell, *words):
     with shell.start(*words) as command:
         process, end = psutil.Process(command.pid), time.monotonic() + MOST_S
         try:
             while command.poll() is None:
-                assert process.memory_info().rss < MOST_BYTES
+                if process.memory_info().rss >= MOST_BYTES:
+                    raise MemoryError
                 assert process.cpu_times().user < MOST_CPU_S and time.monotonic() < end
                 time.sleep(0.01)
         finally:
             command.kill()
-        said = command.stderr.read()
-    assert command.returncode == 2, said
+        return command.returncode, command.stderr.read()
+
+
+def refusal(shell, *words):
+    status, said = capped(shell, *words)
+    assert status == 2, said
     return said
 
 
@@ -111,3 +117,20 @@ def test_a_sweep_whose_scenario_was_edited_is_not_exported(shell):
     shell("export", "s", "--out", "same")
     (shell.folder / "s.toml").write_text(text + "1.002")
     assert "other figures" in refusal(shell, "export", "s")
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a profile takes 60 bytes a row")
+def test_a_profile_just_inside_the_limit_takes_little_memory(shell):
+    repeat(shell.folder / "p.parquet", pa.table({"all": np.ones(10**6)}), 100)
+    (shell.folder / "s.toml").write_text(NAMING["profile"].format("p.parquet"))
+    assert capped(shell, "check", "s.toml")[0] in (0, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a run's tables have no limit")
+def test_a_run_folders_table_that_repeats_a_row_takes_little_memory(shell):
+    shell("run", "small.toml", "--engine", "virtual", "--no-report", "--out", "run")
+    table, seal = shell.folder / "run/verdicts.parquet", shell.folder / "run/manifest.sha256"
+    before = sha256(table.read_bytes()).hexdigest()
+    repeat(table, pq.read_table(table).take(np.zeros(10**6, int)), 60)
+    seal.write_text(seal.read_text().replace(before, sha256(table.read_bytes()).hexdigest()))
+    assert capped(shell, "verify", "run", "--workers", 1)[0] in (2, 3)

@@ -129,3 +129,9 @@ def test_a_meter_and_its_bus_go_by_either_name(log, tmp_path):
         (tmp_path / "log.csv").write_text(text)
         found = screen(grid, tmp_path / "log.csv")
         assert (found.findings, found.line_samples) == ([], 1)
+
+
+@pytest.mark.parametrize("what, unit, value", [("current", "pu", 0.0), ("voltage", "kV", 0.4)])
+def test_a_column_that_never_moves_does_not_excuse_itself(log, tmp_path, what, unit, value):
+    log[1, f"{what} ({unit})"] = 0 * log.pop((1, what)) + value
+    assert spans(screened(log, tmp_path)) == [("s/b", "0", "599")]

@@ -132,12 +132,13 @@ class _IslandScreen:
         """The island, with each column's last digit added to its sensor's own rounding."""
         island = deepcopy(self._island)
         steps: dict[tuple[str, str], float] = defaultdict(float)
+        moving = {key: one.step for key, one in self._series.items() if np.ptp(one.values)}
         for (name, what, to), series in self._series.items():
-            is_exact = not np.ptp(series.values) and (
-                what == "setpoint" or (to and not series.values[0])
-            )
-            if not is_exact and (what != "current" or bool(to) == of_lines):
-                steps[name, what] = max(steps[name, what], series.step)
+            step = min(series.step, 1.0)  # 0.4 kV says nothing of a logger's digits, if it stays so
+            if (name, what, to) not in moving and (what == "setpoint" or not series.values[0]):
+                step = min((one for key, one in moving.items() if key.what == what), default=0.0)
+            if what != "current" or bool(to) == of_lines:
+                steps[name, what] = max(steps[name, what], moving.get(Signal(name, what, to), step))
         nodes, stated = [*island.converters, *island.meters], sheets.by_node(self._scenario, island)
         for name, node, sheet, kw in zip(self._names, nodes, stated, island.base_kw, strict=True):
             volts = _step(sheet.voltage_step, sheet.voltage_noise) * island.volts
@@ -230,7 +231,7 @@ class _IslandScreen:
         )
         known = np.flatnonzero(~np.isnan(voltage) & ~np.isnan(current))
         step_s = self._step_s([self._seconds[known]])
-        site = self._site(site.index, step_s)
+        usual, site = site, self._site(site.index, step_s)
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
         columns += self._ripples(site.index)
         sensors, lines = Sensors(site), [0.0] * len(site.grid.feeders[site.index])
@@ -244,6 +245,9 @@ class _IslandScreen:
             round = max(rounds[at], sensors.round + 1)
             sensors.sense(Sample(round, volts, share, told, told, lines, low, high, *ripples))
             unsound[at] |= not sensors.sound
+        if usual.grid.dynamic > site.grid.dynamic or site.grid.round_ms > 1.5 * usual.grid.round_ms:
+            # Loads do not step by the logger's clock, so a lone sample may be of a transient.
+            unsound &= np.convolve(np.pad(unsound, 1), [1, 0, 1], "valid")[: len(known)] > 0
         return known[unsound].tolist(), int((~(at_floor & at_ceiling))[known].sum())
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
