@@ -75,6 +75,14 @@ def test_a_host_that_rejoins_needs_room_for_the_logs_that_it_lacks(monkeypatch, 
     part.check_limits(rejoining_at=99_000)
 
 
+def test_the_memory_for_bursts_is_counted(monkeypatch, tmp_path):
+    cut = {"at": 10, "do": "cut", "nodes": ["isle-0/0"], "period": 10}
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=50 << 20))
+    Part(scenarios.loads(scenario(1000, cut)), tmp_path).check_limits(None)
+    with pytest.raises(InputError, match="Most is for events"):
+        Part(scenarios.loads(scenario(100_000, cut)), tmp_path).check_limits(None)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst is an event of its own")
 def test_what_a_controller_is_given_does_not_grow_with_the_number_of_bursts():
     cut = {"at": 300, "do": "cut", "nodes": ["isle-0/0"], "period": 100}

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from live_rigs import ENDLESS, scenario, wait_for
+from processes import is_judge
 
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
@@ -32,3 +33,23 @@ def test_a_suspended_run_holds_up_no_caller_and_obeys_no_order_that_was_given_up
     assert operator.inject(run.out, TRIP).number == 0
     operator.stop(run.out)
     run.ends(0)
+
+
+OWN_PROCESSES = {
+    "fork server": lambda run: run.others()[0].parent(),
+    "plant": lambda run: run.others()[0],
+    "monitor": lambda run: run.others()[-1],
+    "judge": lambda run: next(filter(is_judge, run.family())),
+}
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("which", OWN_PROCESSES)
+def test_orders_and_a_signal_are_obeyed_whichever_process_is_stopped(start, write, which):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.reach(20)
+    OWN_PROCESSES[which](run).suspend()
+    assert operator.inject(run.out, TRIP).event.at < operator.stop(run.out)
+    run.process.terminate()
+    assert run.process.wait(40) in (0, 3) and run.summary, run.text

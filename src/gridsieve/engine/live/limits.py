@@ -13,15 +13,19 @@ from gridsieve.errors import InputError
 from gridsieve.system import cgroups
 
 WORKER_BYTES = 6 << 20
+EVENT_BYTES = 1700  # in each controller of its island
 SPARE_DESCRIPTORS = 64
 
 _GLANCE_S = 0.1
 
 
-def check(workers: int, descriptors: int, folder: Path, disk_bytes: int, spares: int = 0) -> None:
+def check(
+    workers: int, descriptors: int, folder: Path, disk_bytes: int, spares: int = 0, events: int = 0
+) -> None:
     """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough.
 
     ``spares`` are the processes that may stand ready for a restart, beside those they replace.
+    ``events`` counts each of an island's once for each of its controllers here.
     """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
     largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
@@ -46,10 +50,13 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int, spares:
         *cgroups.settings("memory", "memory.limit_in_bytes"),
     ]
     memory = min([psutil.virtual_memory().available, *(cgroups.number(text) for text in limits)])
-    if memory < workers * WORKER_BYTES:
+    if memory < (needed := workers * WORKER_BYTES + events * EVENT_BYTES):
+        advice = "Free some, add machines with --hosts, or use --engine virtual"
+        if events * EVENT_BYTES > needed / 2:
+            advice = "Most is for events. Give each with a period an until, or run fewer --rounds"
         raise InputError(
-            f"this run needs about {_size(workers * WORKER_BYTES)} of memory, and {_size(memory)} "
-            "is available. Free some, add machines with --hosts, or use --engine virtual"
+            f"this run needs about {_size(needed)} of memory, and {_size(memory)} is available. "
+            + advice
         )
     free = shutil.disk_usage(folder).free
     if free < disk_bytes:
