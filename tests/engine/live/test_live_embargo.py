@@ -62,3 +62,14 @@ def test_an_announced_isolation_outlasts_a_stop_that_host_0_hears_far_behind(par
     first.ends(0, 3)
     assert first.manifest["rounds_run"] >= end
     assert {subject for _, subject in first.isolations()} == {"isle-1/1"}
+
+
+@pytest.mark.serial
+def test_a_host_whose_records_nobody_takes_tells_its_news_as_it_says_so(part, write):
+    write(scenario(250, hijack(200, "isle-1/0"), islands=2))
+    first, second = (part(index, 2, "--wait", 9) for index in range(2))
+    second.says("started")
+    first.reach(1)
+    first.kill()
+    second.ends(3)
+    assert second.text.index("isolated by") < second.text.index("has not taken the records")

@@ -111,14 +111,16 @@ class Supervision:
             self.await_others(rounds)
         return early and (self.failure is None or self._superseded)
 
-    def share_the_rest(self, judged: bool = False) -> None:
+    def share_the_rest(self, last: bool = False) -> None:
         """After the last segment, when no error of the disk can be logged any more.
 
-        A log that is ``judged`` needs no backup: the verdict has all that it tells.
+        At the ``last``, the log needs no backup: it has been taken for the verdict, or this host
+        fails and says that it has not. The log of a host that was replaced counts for nothing.
         """
+        is_free = last and not self._superseded
         with suppress(OSError):
             shown, self._unshared = self._unshared, []
-            shown += self._embargo.release(lambda key: judged or self._peers.backup_has(key))
+            shown += self._embargo.release(lambda key: is_free or self._peers.backup_has(key))
             self._share(shown)
 
     def _cut_short(self, group: ProcessGroup) -> None:
