@@ -114,8 +114,10 @@ class _Script:
         others = self._hijack, self._sensor, self._cut, self._link, self._crash, self._pause
         propose = random.choice(others) if random.random() < 0.3 else self._false_data
         repeats = propose in others or random.random() < 0.3
+        meters = set(self._nodes[len(self._island.converters) :])
         for _ in range(PROPOSALS):
-            if event := propose(start):
+            event = propose(start)
+            if event and (event.can_hit_a_meter or meters.isdisjoint(event.named)):
                 cycle = Cycle(**lies.cycle(random))
                 new = cycle.bursts(event, self._settings.rounds) if repeats else [event]
                 new = fitting(new[:MOST_PERIODS], self._settings.rounds)
@@ -216,8 +218,7 @@ class _Script:
         if channel == "link":
             links = [(node, random.choice(self._neighbors[node])) for node in event.nodes]
             event.nodes, event.links = [], links
-        meters = set(self._nodes[len(self._island.converters) :])
-        return event if event.can_hit_a_meter or meters.isdisjoint(event.named) else None
+        return event
 
     def _sensor(self, start: int) -> Event:
         random = self._random

@@ -27,8 +27,8 @@ class Badge(NamedTuple):
     dots: list[str]  # for each controller, the style of the gravest event that hit it
 
     @property
-    def rank(self) -> int:
-        return list(TONES).index(self.tone)
+    def rank(self) -> tuple[int, bool]:
+        return list(TONES).index(self.tone), "hijack" not in self.dots
 
 
 class Extreme(NamedTuple):
@@ -75,10 +75,9 @@ def standing(
         return Badge("broken", f"broke {', '.join(broken)}", dots)
     if island.status == "inconclusive":
         return Badge("inconclusive", ", ".join(["inconclusive", *worries * (not damaged)]), dots)
-    if worries:
-        return Badge("warned", ", ".join(worries), dots)
-    if count.isolated:
-        return Badge("attacked", f"{counted(count.isolated, 'liar')} isolated", dots)
+    isolated = [f"{counted(count.isolated, 'liar')} isolated"] if count.isolated else []
+    if worries or isolated:
+        return Badge("warned" if worries else "attacked", ", ".join(worries + isolated), dots)
     if faults := set().union(*kinds.values()):
         return Badge("faulted", ", ".join(sorted(faults)), dots)
     return Badge("calm", "undisturbed", dots)

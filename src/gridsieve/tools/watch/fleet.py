@@ -116,7 +116,7 @@ class FleetView:
                     own = sorted(notes.get(number, []), key=lambda note: note[0])
                     self._islands[number].advance(cell.round, own)
         due = {round for rounds in passed.values() for round in rounds}
-        for event in (event for event in self._agenda.events if event.at in due):
+        for event in (event for event in self._announced if event.at in due):
             if named := [bus for bus in event.named if event.at in passed[self._cell(bus)]]:
                 first, *others = dict.fromkeys(named)
                 more = f", and at {len(others):,} more" if others else ""
@@ -135,3 +135,6 @@ class FleetView:
                 hits[bus].append(hit)
         for island in self._islands:
             island.schedule(hits)
+        # Not the rest of a hijack, which goes on for its other nodes after a reinstatement.
+        given = [*range(len(self._scenario.events)), *self._agenda.orders]
+        self._announced = [self._agenda.events[number] for number in given]
