@@ -1,13 +1,17 @@
 """The user's code sees the same world on each engine, and on each host."""
 
+import gc
 import sys
+from pathlib import Path
 
 import pytest
 from machine_share import free_port
 
 import gridsieve
+from gridsieve.attacks import Attack
 from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import FAULTY, Finding
+from gridsieve.engine.node.kit import Kit
 
 ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine", "--rounds", 120
@@ -90,3 +94,28 @@ def test_the_reference_that_a_detector_gets_does_not_follow_a_broken_sensor(shel
     scenario = gridsieve.load(shell.folder / "small.toml", policy=DroopLine, overrides=given)
     marks = gridsieve.run(scenario, engine="virtual", report=False).frame("verdicts")
     assert {*marks.query("verdict == 'faulty'").subject} == {"isle/2"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only named files are watched")
+def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself(shell):
+    write(shell, start="open('limits.txt').close()")
+    words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
+    for limit, status in ("1", 0), ("2", 2):
+        (shell.folder / "limits.txt").write_text(limit)
+        shell(*words, expect=status)
+
+
+class Snoop(Attack):
+    def start(self):
+        kits = [one for one in gc.get_objects() if isinstance(one, Kit)]
+        if any(kit.keys.signing != self.controller.keys.signing for kit in kits):
+            Path(self.options["loot"]).touch()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plug-ins are not confined")
+def test_an_attack_cannot_reach_another_nodes_key(shell):
+    loot = shell.folder / "loot"
+    event = {"at": 5, "do": "hijack", "nodes": ["isle/2"], "attack": Snoop}
+    given = {"rounds": 10, "event": [event | {"options": {"loot": str(loot)}}]}
+    gridsieve.run(gridsieve.load(shell.folder / "small.toml", overrides=given), engine="virtual")
+    assert not loot.exists()
