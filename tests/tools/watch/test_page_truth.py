@@ -45,7 +45,15 @@ def test_an_islands_worries_do_not_hide_its_liar():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is counted as one")
 def test_a_node_that_only_drives_its_converter_is_no_liar():
-    verdict = verdict_of({"at": 250, "do": "hijack", "nodes": ["i/1"], "attack": "drive"})
+    verdict = verdict_of(
+        {
+            "at": 250,
+            "do": "hijack",
+            "nodes": ["i/1"],
+            "attack": "drive",
+            "options": {"setpoint": 1.0},
+        }
+    )
     assert count_liars(verdict.liars, verdict).liars == 0
 
 
