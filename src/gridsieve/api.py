@@ -65,14 +65,17 @@ class Run:
     def table(
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
     ) -> pyarrow.Table:
-        """One of the folder's tables in Arrow, or only one island's rows of it."""
+        """One of the folder's tables in Arrow, or only one island's rows. Damage is an error."""
         import pyarrow.compute as pc
         import pyarrow.dataset as ds
 
-        from gridsieve.runfolder.manifest import require_rows, table_files
+        from gridsieve.runfolder.damage import raise_or_collect
+        from gridsieve.runfolder.manifest import damage, require_rows, table_files
         from gridsieve.runfolder.series import TABLES
         from gridsieve.runfolder.tables import batch
 
+        if name in names.TABLES:
+            raise_or_collect(self._here, damage(self._here, (f"{name}.parquet", "run.json")))
         stored = {path.stem for path in self._here.glob("*.parquet")}
         tables = sorted(stored | {"left_out"})  # which has no file while it has no rows
         if name not in tables:

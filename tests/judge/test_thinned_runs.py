@@ -172,3 +172,16 @@ def test_compare_finds_the_same_harm_under_a_budget(tmp_path):
     )
     assert (thinned.voltage, thinned.added_unsafe_s) == (whole.voltage, whole.added_unsafe_s)
     assert whole.added_unsafe_s > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has thinned figures")
+def test_a_budget_leaves_the_result_of_a_gate_on_any_figure(tmp_path):
+    gate = {"at_most": {"harm.share_max": 1}}
+    run = calm(tmp_path / "run", rounds=6000, isle=island("i", 4), disk_budget_gb=1e-4, expect=gate)
+    assert run.judge().gate.status == "passed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of its rounds may be thinned")
+def test_a_short_run_keeps_within_its_budget(tmp_path):
+    run = calm(tmp_path / "run", rounds=1200, disk_budget_gb=1e-4)
+    assert sum(path.stat().st_size for path in run.path.rglob("*") if path.is_file()) <= 100_000

@@ -32,7 +32,8 @@ def gone_of(host: int, history: History, round_ms: float) -> Iterator[Gone]:
     for life in own:
         for start, until in life.holes:
             last = life.end is None and life.rounds - start <= moments
-            yield from [Gone(host, start, until, last)] * (start < until)
+            if start < until or not (last or start == life.cut):  # time may have stood still in it
+                yield Gone(host, start, max(until, start + 1), last)
     end, ran = history.stops.get(host, NEVER), _heard(host, history)
     backs = [until for life in _mates(host, history) for _, until in _missed(life, host)]
     for before, first in zip([None, *own], [*(one.first_round for one in own), end], strict=True):

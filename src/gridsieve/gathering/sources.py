@@ -62,7 +62,7 @@ class Sources:
         since = range(least, self.history.rounds + 1)
         lossy = (one for one in events if one.do == "crash" and one.disk in LOSSY_DISKS)
         wiped = {node for one in lossy if one.until and one.until in since for node in one.nodes}
-        digests = manifest.listed(folder)
+        digests = manifest.as_sealed(folder)
         return Disk(folder, self.mark, digests, least, ran_on, replaced, wiped)
 
 

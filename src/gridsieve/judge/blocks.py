@@ -8,9 +8,10 @@ import pyarrow as pa
 
 from gridsieve.judge import rebuilt
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.tables import UNKNOWN, Cursor, Rows, decoded, within
+from gridsieve.judge.tables import UNKNOWN, Cursor, Rows, decoded, reading, within
 from gridsieve.judge.terms import STATUS_NAMES, VERDICTS
 from gridsieve.records.raw import EQUIPMENT_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
+from gridsieve.runfolder.damage import Damage, raise_or_collect
 
 _ROUND_COLUMNS = (
     *("est_voltage", "est_share", "sent_voltage", "sent_share", "asked_share"),
@@ -56,19 +57,25 @@ def of_batches(setting: Setting, stop: int, batches: Mapping[str, pa.RecordBatch
     return Block(stop, tables)
 
 
-def read(setting: Setting, length: int, damage: list[str]) -> Iterator[Block]:
+def read(setting: Setting, length: int, damage: list[Damage] | None = None) -> Iterator[Block]:
     case = setting.case
     cursors = {
         table: Cursor(case.folder, case.groups.get(table, []), *columns, case.unrecorded.columns)
         for table, columns in _wanted(setting).items()
     }
-    arrivals = rebuilt.arrivals(setting) if "arrivals" in case.unrecorded.tables else None
+    arrivals = None
+    if "arrivals" in case.unrecorded.tables:
+        with reading(case.folder / "faults.parquet", case.folder, damage):  # for its full sockets
+            arrivals = rebuilt.arrivals(setting)
     for start in range(0, case.rounds, length):
         stop = min(start + length, case.rounds)
         tables = {table: cursor.between(start, stop) for table, cursor in cursors.items()}
         if arrivals is not None:
             tables["arrivals"] = within(arrivals, start, stop)
         if np.any(tables["verdicts"]["verdict"] == UNKNOWN):
-            damage.append("verdicts.parquet holds an unknown verdict")
+            cursors["verdicts"].problems.append(
+                Damage.of("verdicts.parquet", "holds an unknown verdict")
+            )
         yield Block(stop, tables)
-    damage += [problem for cursor in cursors.values() for problem in cursor.problems]
+    found = [problem for cursor in cursors.values() for problem in cursor.problems]
+    raise_or_collect(case.folder, found, damage)

@@ -20,6 +20,7 @@ from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER, TIMELY, Array
 from gridsieve.legacy.folders import Unrecorded, unrecorded
 from gridsieve.records.info import RunInfo
+from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario.model import Event, Island, Scenario
 
 _KIND_KEYS = {"hijack": "attack", "sensor": "fault", "disk": "fault", "crash": "disk"}
@@ -176,7 +177,7 @@ class Case:
 
 
 def split(
-    folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[str]
+    folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[Damage]
 ) -> list[Case]:
     """The cases of the islands that ran; none if there is no telling which events happened."""
     keyed = {"rounds": "node", "plant": "node", "verdicts": "observer"}
@@ -284,7 +285,7 @@ def _unlogged(case: Case) -> Iterator[CaseHit]:
             )
 
 
-def _check_links(folder: Path, scenario: Scenario, damage: list[str]) -> None:
+def _check_links(folder: Path, scenario: Scenario, damage: list[Damage]) -> None:
     known = len(damage)
     listed = set(map(frozenset, tables.records(folder / "links.parquet", ("a", "b"), damage)))
     planned = {
@@ -293,4 +294,4 @@ def _check_links(folder: Path, scenario: Scenario, damage: list[str]) -> None:
         for link in island.links
     }
     if len(damage) == known and listed != planned:
-        damage.append("links.parquet and scenario.toml name different links")
+        damage.append(Damage.of("links.parquet", "and scenario.toml name different links"))

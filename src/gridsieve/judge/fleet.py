@@ -35,6 +35,7 @@ from gridsieve.legacy.folders import is_format_1, unrecorded
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import manifest
+from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario import Scenario, classes, read_resolved
 from gridsieve.system.workers import cores, each
 
@@ -77,7 +78,7 @@ class Fleet(NamedTuple):
     faults: Sequence[FaultSpan] = ()  # as measured
     outside: Sequence[OutsideFault] = ()  # as told by hand
     outside_words: Sequence[str] = ()
-    damage: Sequence[str] = ()
+    damage: Sequence[Damage] = ()
     notes: Sequence[str] = ()
 
 
@@ -93,8 +94,8 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     ):
         cause = "it holds no run.json and no records" if folder.exists() else "no such folder"
         raise InputError(f"{folder}: not a run folder: {cause}")
-    altered = manifest.problems(folder)
-    damage = [line for line in altered if line.startswith(("run.json", "scenario.toml"))]
+    altered = manifest.damage(folder)
+    damage = [one for one in altered if one.lies_in("run.json", "scenario.toml")]
     run = hosts.read(folder, damage)
     scenario = _scenario(folder, damage)
     stored = outside_file.stored(folder)
@@ -133,7 +134,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         run.rounds_run < scenario.rounds and not scenario.open_ended
     )
     how_far = f"after {run.rounds_run}{planned} rounds"
-    problems = [*damage, *(f"the simulator failed: {error}" for error in errors)]
+    problems = [*map(str, damage), *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (outcomes or not damage):
         problems.append(f"the run stopped {how_far}")
     if unbegun := [f"{do} for round {at} on {island}" for at, do, island in run.unbegun]:
@@ -204,7 +205,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     if thinned:
         notes.append(_THINNED.format(fraction(verifiable)) + _UNSEEN * bool(unseen))
     policies = (scenario.control_of(island).policy for island in scenario.islands)
-    marked = [] if any(line.startswith("verdicts.parquet") for line in damage) else islands
+    marked = [] if any(one.lies_in("verdicts.parquet") for one in damage) else islands
     verdict = Verdict(
         name=scenario.name,
         seed=scenario.seed,
@@ -236,7 +237,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         verifiable=verifiable,
         notes=notes,
         errors=errors,
-        damage=_few(damage),
+        damage=_few([*map(str, damage)]),
         findings=findings,
         excursion=Excursion(
             window_200=_of_known(max, (island.excursion.window_200 for island in islands)),
@@ -267,11 +268,11 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     return verdict
 
 
-def _scenario(folder: Path, damage: list[str]) -> Scenario:
+def _scenario(folder: Path, damage: list[Damage]) -> Scenario:
     try:
         return read_resolved(folder / "scenario.toml")
     except InputError as error:
-        damage.append(str(error))
+        damage.append(Damage("scenario.toml", str(error)))
         return Scenario(islands=[])
 
 

@@ -11,9 +11,10 @@ from gridsieve.errors import InputError
 from gridsieve.judge.tables import reading
 from gridsieve.judge.terms import NEVER, TIMELY
 from gridsieve.records.info import FORMAT, Cell, HostRecord, Pace, RunInfo
+from gridsieve.runfolder.damage import Damage
 
 
-def read(folder: Path, damage: list[str]) -> RunInfo:
+def read(folder: Path, damage: list[Damage] | None = None) -> RunInfo:
     path = folder / "run.json"
     with reading(path, folder, damage):
         run = msgspec.json.decode(path.read_bytes(), type=RunInfo)

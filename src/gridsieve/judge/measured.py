@@ -11,6 +11,7 @@ from gridsieve.legacy.faults import FORMER_CAUSES, FULL_SOCKET, faults_of_format
 from gridsieve.legacy.folders import unrecorded
 from gridsieve.records.faults import CAUSES, KINDS, THINNED
 from gridsieve.records.info import RunInfo
+from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario.model import Scenario
 
 COLUMNS = ("kind", "round", "until", "node", "peer", "detail")
@@ -32,7 +33,7 @@ class FaultSpan(NamedTuple):
     sync_rounds: float | None = None  # None: one sync took all of the span
 
 
-def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> list[FaultSpan]:
+def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[Damage]) -> list[FaultSpan]:
     rebuilt = "faults" in unrecorded(folder).tables
     path, faults = folder / ("run.json" if rebuilt else "faults.parquet"), []
     with tables.reading(path, folder, damage):

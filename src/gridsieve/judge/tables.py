@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.judge.terms import NEVER, Array
+from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.runfolder.manifest import table_files
 from gridsieve.runfolder.tables import reader
 
@@ -33,17 +34,18 @@ class Group(NamedTuple):
 
 
 @contextmanager
-def reading(path: Path, folder: Path, problems: list[str]) -> Iterator[None]:
-    """Turn a failure to read this file into a line among the problems."""
+def reading(path: Path, folder: Path, problems: list[Damage] | None = None) -> Iterator[None]:
+    """A failure to read this file is an error that names it, unless ``problems`` collects it."""
     try:
         yield
+        return
     except FileNotFoundError:
-        problems.append(f"{path.relative_to(folder)} is missing")
+        predicate = "is missing"
     except KeyError as error:
-        problems.append(f"{path.relative_to(folder)} lacks a column: {error}")
+        predicate = f"lacks a column: {error}"
     except (OSError, ValueError, TypeError, OverflowError, pa.ArrowException) as error:
-        cause = str(error).strip().partition("\n")[0]
-        problems.append(f"{path.relative_to(folder)} is damaged: {cause}")
+        predicate = "is damaged: " + str(error).strip().partition("\n")[0]
+    raise_or_collect(folder, [Damage.of(path.relative_to(folder), predicate)], problems)
 
 
 def whole(value: Any) -> int | None:
@@ -51,7 +53,9 @@ def whole(value: Any) -> int | None:
     return None if value is None or value != value else min(int(value), NEVER)
 
 
-def records(table: Path, columns: Sequence[str], problems: list[str]) -> Iterator[tuple[Any, ...]]:
+def records(
+    table: Path, columns: Sequence[str], problems: list[Damage]
+) -> Iterator[tuple[Any, ...]]:
     """The rows of a small table."""
     for path in table_files(table):
         with reading(path, table.parent, problems), _open(path) as file:
@@ -65,7 +69,7 @@ def numbers(table: Path, column: str) -> Array:
     return np.concatenate([_numbers(part.column(column)) for part in parts])
 
 
-def locate(table: Path, key: str, problems: list[str]) -> dict[str, list[Group]]:
+def locate(table: Path, key: str, problems: list[Damage] | None = None) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it."""
     found: dict[str, list[Group]] = defaultdict(list)
     for path in table_files(table):
@@ -99,7 +103,7 @@ class Cursor:
 
         Those of the numbers that are ``optional`` are NaN in a file that lacks them.
         """
-        self.problems: list[str] = []
+        self.problems: list[Damage] = []
         self._folder = folder
         self._waiting = sorted(groups, reverse=True)
         self._loaded: list[tuple[Group, Rows]] = []

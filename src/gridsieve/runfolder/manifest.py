@@ -6,11 +6,13 @@ lines before it, so that damage to the manifest is not blamed on another file.
 
 import hashlib
 import os
+import re
 import shlex
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import accumulate
+from operator import eq
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,12 +21,14 @@ from gridsieve.legacy.folders import is_format_1
 from gridsieve.records.info import saved_info
 from gridsieve.records.segment import AFTER_THE_END
 from gridsieve.runfolder import names
+from gridsieve.runfolder.damage import Damage
 from gridsieve.system import folders
 
 FILE_NAME = names.MANIFEST
 TABLES = names.TABLES
 
 _GAP = "  "
+_DIGEST = re.compile("[0-9a-f]{64}")
 _LARGE_BYTES = 1 << 20
 _THREADS = 8
 
@@ -69,7 +73,12 @@ def with_folders(files: Iterable[str]) -> set[str]:
 
 
 def problems(folder: Path) -> list[str]:
-    """A sentence for each file that is not as the run wrote it. Format 1 has nothing to check.
+    """The folder's ``damage`` in sentences."""
+    return [one.words for one in damage(folder)]
+
+
+def damage(folder: Path, entries: tuple[str, ...] = names.RECORDS) -> list[Damage]:
+    """Each file in these entries that is not as the run wrote it. Format 1 has nothing to check.
 
     Every reader of a run folder begins here, so a folder that is not safe to read is refused.
     """
@@ -78,19 +87,21 @@ def problems(folder: Path) -> list[str]:
     try:
         text = (folder / FILE_NAME).read_bytes()
     except FileNotFoundError:
-        return [] if is_format_1(folder) else [_unfinished(folder)]
+        return [] if is_format_1(folder) else [Damage(FILE_NAME, _unfinished(folder))]
     except OSError as error:
-        return [f"{FILE_NAME} cannot be read: {error.strerror}"]
+        return [Damage.of(FILE_NAME, f"cannot be read: {error.strerror}")]
     if _is_damaged(text):
-        return [f"{FILE_NAME} is damaged"]
-    digests = _parse(text)
-    foreign = [name for name in _records(folder) if name not in digests]
-    found = differences(folder, digests)
-    found |= {name: f"{name} was not written by the run" for name in foreign}
-    others = [problem for name, problem in found.items() if not name.startswith("state/")]
+        return [Damage.of(FILE_NAME, "is damaged")]
+    digests = {name: own for name, own in _parse(text).items() if names.matches(name, entries)}
+    found = [*differences(folder, digests).values()] + [
+        Damage.of(name, "was not written by the run")
+        for name in _records(folder)
+        if name not in digests and names.matches(name, entries)
+    ]
+    others = [one for one in found if not one.lies_in("state")]
     if len(others) < len(found) and is_outdated(folder):
-        return [_unfinished(folder, "outdated"), *others]
-    return list(found.values())
+        return [Damage(FILE_NAME, _unfinished(folder, "outdated")), *others]
+    return found
 
 
 def require_rows(folder: Path, island: str | None = None) -> None:
@@ -122,7 +133,21 @@ def listed(folder: Path) -> dict[str, str]:
     return {}
 
 
-def differences(folder: Path, digests: Mapping[str, str]) -> dict[str, str]:
+def as_sealed(folder: Path) -> dict[str, str]:
+    """``listed``; or if the manifest is damaged, what it still shows of the stores that are here.
+
+    No log may have those. A changed file has a wholly other digest, unlike a line that was hit.
+    """
+    if (digests := listed(folder)) or not (folder / FILE_NAME).exists():
+        return digests
+    for name, line in _parse((folder / FILE_NAME).read_bytes()).items():
+        if name.startswith("state/") and _DIGEST.fullmatch(line) and (folder / name).is_file():
+            own = digest_of(folder / name)
+            digests[name] = own if 2 * sum(map(eq, own, line)) > len(own) else line
+    return digests
+
+
+def differences(folder: Path, digests: Mapping[str, str]) -> dict[str, Damage]:
     """By file, what is wrong with those that do not have these digests."""
     found = _each(lambda name: _problem(folder, name, digests[name]), folder, list(digests))
     return {name: problem for name, problem in zip(digests, found, strict=True) if problem}
@@ -158,14 +183,14 @@ def _unfinished(folder: Path, flaw: str = "missing") -> str:
     return f"{FILE_NAME} is missing"
 
 
-def _problem(folder: Path, name: str, digest: str) -> str | None:
+def _problem(folder: Path, name: str, digest: str) -> Damage | None:
     try:
         same = digest_of(folder / name) == digest
     except FileNotFoundError:
-        return f"{name} is missing"
+        return Damage.of(name, "is missing")
     except OSError as error:
-        return f"{name} cannot be read: {error.strerror}"
-    return None if same else f"{name} is damaged: it is not as the run wrote it"
+        return Damage.of(name, f"cannot be read: {error.strerror}")
+    return None if same else Damage.of(name, "is damaged: it is not as the run wrote it")
 
 
 def _records(folder: Path) -> Iterator[str]:

@@ -22,6 +22,7 @@ from gridsieve.legacy.folders import law_of, unrecorded
 from gridsieve.records.faults import KINDS, lost_disk
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest, names
+from gridsieve.runfolder.damage import Damage
 from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
@@ -102,8 +103,8 @@ class IslandArchive:
     logged: int  # the last round that the tables cover
     crashes: list[Event]  # as scheduled
     groups: dict[str, list[tables.Group]]
-    problems: list[str]  # with the tables that all of this comes from
-    key_problems: list[str]
+    problems: list[Damage]  # with the tables that all of this comes from
+    key_problems: list[Damage]
     has_verdicts: bool  # verdicts.parquet is whole
 
     def changes(self, subject: str | None = None) -> Iterator[Change]:
@@ -172,9 +173,9 @@ class Archive:
         self._run = hosts.read(folder, self._problems)
         if (round := self._run.unlisted_round) is not None:
             self._problems.append(
-                f"scenario.toml lacks an injected event of round {round} or later"
+                Damage.of("scenario.toml", f"lacks an injected event of round {round} or later")
             )
-        self._key_problems: list[str] = []
+        self._key_problems: list[Damage] = []
         self._keys = PublicKeys()
         with tables.reading(folder / "keys.json", folder, self._key_problems):
             self._keys = msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
@@ -184,7 +185,7 @@ class Archive:
         self._stored_by = hosts.stored_by(self._run)
         self._parts = {part.islands[0].name: part for part in split(self.scenario)}
         self._runs = hosts.by_island(self._run, list(self._parts))
-        unreadable: list[str] = []
+        unreadable: list[Damage] = []
         self._groups = {
             "verdicts": tables.locate(folder / "verdicts.parquet", "observer", unreadable),
             "claims": tables.locate(folder / "claims.parquet", "node", []),

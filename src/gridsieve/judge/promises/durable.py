@@ -14,6 +14,7 @@ from gridsieve.judge.promises.commits import CommitCheck
 from gridsieve.judge.promises.isolations import Isolations
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import reading
+from gridsieve.runfolder.damage import Damage
 
 _Faults = Iterator[tuple[str, bool]]  # in words, and whether an isolation is lost
 
@@ -44,7 +45,7 @@ class Durable(Check):
     def book(self) -> None:
         self._isolations.close(self._commits.starts)
 
-    def compare_stores(self, damage: list[str]) -> None:
+    def compare_stores(self, damage: list[Damage]) -> None:
         case = self.setting.case
         for node, name in enumerate(self.names):
             if not self._has_store(node):
@@ -101,7 +102,7 @@ class Durable(Check):
         if coeval and not memory.allows(stored.setpoint):
             yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
-    def _records(self, node: int, stored: stores.Stored, damage: list[str]) -> _Faults:
+    def _records(self, node: int, stored: stores.Stored, damage: list[Damage]) -> _Faults:
         isolations, last, edges = self._isolations, self._last, self.graph.listening(node)
         round = last
         if self.names[node] in self._copied:
@@ -112,7 +113,7 @@ class Durable(Check):
             return
         key = self.setting.case.keys.get(self.names[node])
         if key is None:
-            damage.append(f"keys.json has no key for {self.names[node]}")
+            damage.append(Damage.of("keys.json", f"has no key for {self.names[node]}"))
             return
         in_force = stored.isolations(node, key, round)
         for edge in kept:

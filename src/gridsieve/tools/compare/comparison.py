@@ -146,7 +146,7 @@ def _differences(one: api.Run, other: api.Run) -> list[str]:
         for field in msgspec.structs.fields(Scenario)
         if getattr(one.scenario, field.name) != getattr(other.scenario, field.name)
     ]
-    infos = [hosts.read(run.folder, []) for run in (one, other)]
+    infos = [hosts.read(run.folder) for run in (one, other)]
     marks = [info.mark or Mark() for info in infos]
     notes = [f"The two scenarios differ in: {', '.join(keys)}."] * bool(keys)
     if marks[0].version != marks[1].version or infos[0].format != infos[1].format:

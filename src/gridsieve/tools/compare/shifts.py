@@ -75,7 +75,7 @@ def measure(cases: tuple[Case, Case]) -> tuple[IslandShifts, Array]:
     voltages, currents, ran, unsafe = [Shift()], [Shift()], [], 0
     settings = [_grid_alone(case) for case in cases]
     meters = [EnergyMeter(setting) for setting in settings]
-    for one, other in zip(*(chunks.read(setting, []) for setting in settings), strict=False):
+    for one, other in zip(*(chunks.read(setting) for setting in settings), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
         ran.append(one.plant_present[both].any(axis=1) & other.plant_present[both].any(axis=1))
         for meter, chunk in zip(meters, (one, other), strict=True):

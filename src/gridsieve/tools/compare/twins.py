@@ -88,7 +88,7 @@ class Twins(NamedTuple):
 
 
 def _has_todays_mark(run: api.Run) -> bool:
-    mark = hosts.read(run.folder, []).mark
+    mark = hosts.read(run.folder).mark
     load_plug_ins(run.scenario)  # one may add to the import path
     if mark is None or not mark.version:
         return False

@@ -16,7 +16,8 @@ from gridsieve.gathering.outlines import Outlines
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log
 from gridsieve.runfolder import manifest
-from gridsieve.runfolder.names import SCENARIO, matches
+from gridsieve.runfolder.damage import Damage
+from gridsieve.runfolder.names import SCENARIO
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
@@ -102,7 +103,7 @@ def explain(folder: Path | str, node: str) -> Explanation:
 
 
 def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
-    flaws = manifest.problems(folder) if folder.is_dir() else []
+    flaws = manifest.damage(folder) if folder.is_dir() else []
     archive = _open(folder, flaws)
     homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
     if node not in homes:
@@ -113,7 +114,7 @@ def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
     if unfinished:
         history = History(Outlines.of(log.index([folder]).values()))
         archived = _scheduled(archived, history.as_run(archive.scenario))
-    note = next(iter(flaws), "the run has only just ended") if unfinished else None
+    note = next(map(str, flaws), "the run has only just ended") if unfinished else None
     island = archived.island
     names = island.nodes
     subject = names.index(node)
@@ -134,9 +135,9 @@ def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
 
     charges = Audit(archived, unfinished).charges(subject, reported)
     signed = f"state/{island.name}/", "keys.json"
-    charges.problems[:0] = [flaw for flaw in flaws if flaw.startswith(signed)]
-    others = [flaw for flaw in flaws if not flaw.startswith(signed)]
-    damaged = [] if unfinished else others or archived.problems or charges.unseen
+    charges.problems[:0] = [flaw.words for flaw in flaws if flaw.file.startswith(signed)]
+    others = [flaw for flaw in flaws if not flaw.file.startswith(signed)]
+    damaged = [] if unfinished else [*map(str, others or archived.problems)] or charges.unseen
     doubts = _doubts(archived, charges, doubted)
     events = archived.hits.get(node, [])
     blind = bool(archived.problems)  # a table that the account rests on is damaged
@@ -169,13 +170,13 @@ def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
     )
 
 
-def _open(folder: Path, flaws: list[str]) -> Archive:
+def _open(folder: Path, flaws: list[Damage]) -> Archive:
     """A scenario that is not as the run wrote it is damage, and no mistake of the user's."""
     try:
         return Archive(folder)
     except InputError:
         for flaw in flaws:
-            if matches(flaw.partition(" ")[0], SCENARIO):
+            if flaw.lies_in(*SCENARIO):
                 raise SimulatorError(f"{folder}: {flaw}") from None
         raise
 

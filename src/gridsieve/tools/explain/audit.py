@@ -101,7 +101,7 @@ class Audit:
 
     def charges(self, subject: int, reported: list[Change]) -> Charges:
         """``reported`` holds the rows that call this subject ``hijacked``."""
-        charges = Charges(problems=list(self._archived.key_problems))
+        charges = Charges(problems=[*map(str, self._archived.key_problems)])
         rows: dict[str, list[Change]] = defaultdict(list)
         for row in reported:
             rows[row.observer].append(row)

@@ -6,22 +6,20 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from gridsieve.errors import SimulatorError
 from gridsieve.judge import chunks
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Cursor
 from gridsieve.judge.terms import Array
 from gridsieve.runfolder import tables
+from gridsieve.runfolder.damage import raise_or_collect
 
 TEXT = pa.dictionary(pa.int32(), pa.string())
 
 
 def read(setting: Setting, *cursors: Cursor) -> Iterator[chunks.Chunk]:
     """An island's chunks. At their end, any damage that they or the cursors met is an error."""
-    problems: list[str] = []
-    yield from chunks.read(setting, problems)
-    for problem in problems + [problem for cursor in cursors for problem in cursor.problems]:
-        raise SimulatorError(f"{setting.case.folder}: {problem}")
+    yield from chunks.read(setting)
+    raise_or_collect(setting.case.folder, [one for cursor in cursors for one in cursor.problems])
 
 
 def batch(

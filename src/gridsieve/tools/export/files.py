@@ -58,17 +58,16 @@ def export(folder: Path | str, out: Path | str, *, csv: bool = False) -> list[Pa
 
 
 def _convert(table: Path, sheet: Path) -> None:
-    problems: list[str] = []
     paths = manifest.table_files(table) or [table]
     schema = pa.schema([])
-    with tables.reading(paths[0], table.parent, problems), reader(paths[0]) as first:
+    with tables.reading(paths[0], table.parent), reader(paths[0]) as first:
         schema = first.schema_arrow
     words = [field.name for field in schema if pa.types.is_string(field.type)]
 
     def batches() -> Iterator[pa.RecordBatch]:
         for path in paths:
             with (
-                tables.reading(path, table.parent, problems),
+                tables.reading(path, table.parent),
                 reader(path, read_dictionary=words, pre_buffer=False) as file,
             ):
                 for group in range(file.num_row_groups):
@@ -76,8 +75,6 @@ def _convert(table: Path, sheet: Path) -> None:
                     yield from rows.to_batches(_BATCH)
 
     stream_csv(schema, batches(), sheet)
-    if problems:
-        raise SimulatorError(f"{table.parent}: {problems[0]}")
     folders.sync_path(sheet)
 
 

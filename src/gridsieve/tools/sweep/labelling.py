@@ -69,7 +69,7 @@ class _Samples:
 def measure(run: Run) -> Detection:
     archive, found = Archive(run.folder), Detection()
     samples: dict[str, _Samples] = defaultdict(_Samples)
-    scored = tables.locate(run.folder / "scores.parquet", "observer", [])
+    scored = tables.locate(run.folder / "scores.parquet", "observer")
     for case in archive.cases([]):
         setting = Setting(case)
         island, nodes = case.island.name, setting.graph.names
@@ -142,7 +142,7 @@ def _add_island(
     delays: list[int | None] = [None] * len(attacks)
     worst = np.zeros((len(CAUSES), graph.size), np.int8)
     sums = [0] * 4
-    for chunk in chunks.read(setting, []):
+    for chunk in chunks.read(setting):
         rounds, new = chunk.rounds[chunk.new], chunk.new
         facts = chunk.bus_voltage, chunk.share, chunk.held, chunk.honest
         sums = [zlib.crc32(one[new].tobytes(), crc) for one, crc in zip(facts, sums, strict=True)]
