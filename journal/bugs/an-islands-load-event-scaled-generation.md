@@ -5,6 +5,7 @@ Found by a model that held the plant against the manual's equations. A roof of 2
 **Cause.** At a bus with no positive load, the generation became a negative load, and nothing recorded that.
 
 **Fix.** A negative load now counts as a load, so generation stays apart from it. A bus that only generates is marked `only_generates`, and events for a whole island leave it out, in a file or injected.
+A model that tested the fix added a profile for `all` to an expanded scenario, which still scaled such a bus. Profiles now read the mark too.
 
 **Rejected.** Never scaling generation would delete most of `generation.py`. But the manual lets an event that names such a bus stand for a cloud, and that has no other reading.
 

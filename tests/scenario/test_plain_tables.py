@@ -295,6 +295,14 @@ def test_a_load_event_for_a_whole_island_scales_no_generation(site, load, inject
     assert drawn(built) == [22, 52, 52, 52]
 
 
+@pytest.mark.parametrize("drives", ["load", "load_factor"])
+def test_nor_does_a_column_for_all_that_is_added_to_an_expanded_scenario(site, drives):
+    expanded = scenario.to_dict(site.build({"buses.csv": BOTH, "p.csv": "time,all\n0,2"}))
+    tables = expanded | {"profile": [{"file": "p.csv", "drives": drives}]}
+    built = scenario.from_dict(tables, base=site.folder)
+    assert (drawn(built, "mill"), drawn(built)) == ([-4] * 4, [52] * 4)
+
+
 def test_a_shortened_scenario_means_the_same_when_it_is_read_again(site):
     files = {"buses.csv": BOTH, "p.csv": "time,mill\n00:00,2"}
     events = [{"at": 100, "do": "load", "island": "shops", "scale": 2}]

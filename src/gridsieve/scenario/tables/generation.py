@@ -22,7 +22,8 @@ def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
     """The buses that generate, and start with no load."""
     generating = _driven(all_series, "generation_kw")
     buses = _buses(islands).items()
-    return {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
+    found = {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
+    return found | {node for node, bus in buses if bus.only_generates}
 
 
 def _driven(all_series: list[Series], drives: str) -> set[str]:
