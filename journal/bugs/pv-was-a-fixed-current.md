@@ -10,6 +10,8 @@ Two twins are mended with it. A battery's last round was also reckoned at nomina
 **Not built.** The last round's voltage for every plant is less code. But the PV would give too much in each round of a rise, and by my arithmetic the delay swings behind a small converter with a steep droop.
 I first meant to record the PV's current as its limits. The judge takes a moving limit for a moving load, so a controller that swung the voltage would have excused itself. The table keeps the power.
 
+**A regression.** I first gave the judge's load flow the PV's present share as its limits. In a swell that has already faded, so a surplus that `min_kw` forced lost its cause. A model that tested the fix saw that. The flow is at nominal voltage, so it takes the power (`test_a_swell_that_pv_is_forced_to_make_is_laid_to_the_overload`).
+
 **Cost.** With dynamics, such PV has no current loop: it would trail its limit all the time, and so never count as at one. A battery's limit goes by the last voltage, so its last round can still be off by that round's rise.
 
 **Test.** `tests/plant/test_plant_physics.py`, on 24 drawn sites. Before, PV gave too much on 22. My first form of it took round 110 for rest, where the capacitors of three sites were still discharging.

@@ -71,6 +71,12 @@ def test_pv_that_nobody_can_store_leaves_the_others_a_little_to_give(tmp_path):
     assert done.verdict.promises["agreement"] == done.verdict.status == "held"
 
 
+def test_a_swell_that_pv_is_forced_to_make_is_laid_to_the_overload(tmp_path):
+    forced = {"mppt": True, "min_kw": 30}
+    done = run(site({"min_kw": 0}, {"min_kw": 0}, forced, sun=[45], rounds=300), tmp_path)
+    assert {each.cause for each in done.verdict.incidents if each.breaks} == {"overload"}
+
+
 def test_a_slow_current_loop_that_trails_a_moving_limit_says_that_it_is_at_one():
     ramp = {"drives": "max_kw", "nodes": ["i/c"], "values": np.arange(50) / 5}
     loops = {"dynamics": True, "voltage_loop_hz": 30, "current_loop_hz": 100}

@@ -41,8 +41,8 @@ class Causes:
         self._limits = chunk.setting.case.settings.limits
         self._conditions = chunk.loads.conditions
         self._share = chunk.share[rows]
-        self._floor = np.where(self._grid.has_mppt, self._share, self._conditions.min_share[rows])
-        self._ceiling = np.where(self._grid.has_mppt, self._share, self._conditions.max_share[rows])
+        self._floor = self._conditions.min_share[rows]
+        self._ceiling = self._conditions.max_share[rows]
         timeline = chunk.setting.timeline
         beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
         able = chunk.healthy & chunk.running & chunk.syncs.can_commit
