@@ -85,3 +85,10 @@ def test_verify_does_not_take_an_older_format_for_a_changed_verdict(shell):
 
 def contents(folder):
     return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+
+
+@pytest.mark.parametrize("command", ["verify", "export"])
+def test_a_folder_of_format_1_needs_its_claims(shell, command):
+    shutil.copytree(HERE / "run-1", shell.folder / "old", ignore=shutil.ignore_patterns("claims.*"))
+    said = shell(command, "old", expect=3)
+    assert "claims.parquet is missing" in said.stdout + said.stderr

@@ -180,7 +180,7 @@ def split(
     folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[Damage]
 ) -> list[Case]:
     """The cases of the islands that ran; none if there is no telling which events happened."""
-    keyed = {"rounds": "node", "plant": "node", "verdicts": "observer"}
+    keyed = {"rounds": "node", "plant": "node", "claims": "node", "verdicts": "observer"}
     lacks = unrecorded(folder)
     if "buses" not in lacks.tables and any(island.plain_buses for island in scenario.islands):
         keyed["buses"] = "bus"
@@ -190,7 +190,7 @@ def split(
         keyed["equipment"] = "bus"
     if "arrivals" in lacks.tables:  # they are rebuilt from the first lies
         keyed["lies"] = "node"
-    for table, key in (("left_out", "observer"), ("claims", "node"), ("arrivals", "node")):
+    for table, key in (("left_out", "observer"), ("arrivals", "node")):
         if table not in lacks.tables and (folder / f"{table}.parquet").exists():
             keyed[table] = key
     groups = {

@@ -41,6 +41,8 @@ def export(folder: Path | str, out: Path | str, *, csv: bool = False) -> list[Pa
     if is_run and (problems := manifest.problems(folder)):
         raise SimulatorError("\n".join(f"{folder}: {problem}" for problem in problems))
     archive = Archive(folder)
+    if archive.claim_problems:  # format 1 has no manifest to tell
+        raise SimulatorError(f"{folder}: {archive.claim_problems[0]}")
     scenario = out / "scenario.toml"
     beside = {path.name: path.read_bytes() for path in manifest.scenario_files(folder)[1:]}
     names = [
@@ -91,7 +93,7 @@ def write_table(archive: Archive, name: str, files: list[Path]) -> None:
     encodings = {field.name: "BYTE_STREAM_SPLIT" for field in schema if field.type == pa.float64()}
     with (
         pq.ParquetWriter(
-            files[0].absolute(),
+            files[0],
             schema,
             store_schema=False,
             compression="zstd",
