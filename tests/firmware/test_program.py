@@ -313,3 +313,14 @@ def test_it_has_the_callers_python_path_and_no_other(shell, monkeypatch, engine,
     attach(shell, "echo ${PYTHONPATH-None} > seen")
     run(shell, "small.toml", engine, "--rounds", 60)
     assert (shell.folder / "seen").read_text() == f"{path}\n"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("then", ["exit", "sleep 600"])
+def test_a_program_may_write_its_files_when_the_run_ends(shell, engine, then):
+    attach(shell, ":")
+    with open(shell.folder / "fw.sh", "a") as script:
+        script.write(f"sleep 0.05; echo bye; echo saved > log; {then}\n")
+    shell("run", "small.toml", "--engine", engine, "--rounds", 30, "--out", "out", "--no-report")
+    assert (shell.folder / "log").read_text() == "saved\n"
+    eventually(lambda: working_in(shell.folder) == [])

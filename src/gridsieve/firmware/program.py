@@ -34,7 +34,7 @@ _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
 _ROUND, _OWED, _NEIGHBORS = range(3)  # the cells of the memory that `Pipes` share
-_EXIT_S: Final = 1.0  # between closing its output and ending, as a core dump may take
+_EXIT_S: Final = 1.0  # to end once its input or output is closed, as a core dump may take
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
 _KEEPER: Final = ["/bin/sh", "-c", "read _; kill -s KILL 0"]
@@ -68,7 +68,22 @@ def start(
     """This node's program, ready for its first round, if it has one."""
     program = of_node(scenario, site.name)
     has_law = isinstance(policy, Screened)
-    return ProgramProcess(pipes or Pipes(program), site, has_law) if program else None
+    process = ProgramProcess(pipes or Pipes(program), site, has_law) if program else None
+    if pipes:
+        pipes.kept = process
+    return process
+
+
+def dismiss(programs: "list[Pipes]") -> None:
+    """The run is over: close their input, and give them time to write their files and exit."""
+    deadline = time.monotonic() + _EXIT_S
+    running = [pipes for pipes in programs if pipes.near_ends]
+    for pipes in running:
+        pipes.near_ends.remove(pipes.input)
+        os.close(pipes.input)
+    for pipes in running:
+        pipes.drain(deadline)
+        pipes.close()
 
 
 class ProgramAnswer(NamedTuple):
@@ -86,6 +101,7 @@ class Pipes:
 
     def __init__(self, program: Program) -> None:
         self.program = program
+        self.kept: ProgramProcess | None = None  # beyond a live node's end, for its parent to end
         (stdin, self.input), (self.output, stdout), (keeper, leash) = (os.pipe() for _ in range(3))
         self.far_ends = [stdin, stdout, keeper]
         self.near_ends = [self.input, self.output, leash]
@@ -104,6 +120,12 @@ class Pipes:
         self.close_far_ends()
         while self.near_ends:
             os.close(self.near_ends.pop())
+
+    def drain(self, deadline: float) -> None:
+        """Discard its output, until it closes that."""
+        while (left_s := deadline - time.monotonic()) > 0 and self._poll.poll(1000 * left_s):
+            if not os.read(self.output, select.PIPE_BUF):
+                return
 
     def expect(self, round: int, neighbors: int = 0) -> None:
         """It has been asked about this round, or greeted if that is -1."""
@@ -173,7 +195,7 @@ class ProgramProcess:
     """One life of a program. It is killed by `close`, or once no process has its pipes."""
 
     def __init__(self, pipes: Pipes, site: Site, has_law: bool) -> None:
-        self._pipes = pipes
+        self.pipes = pipes
         self._has_law = has_law
         self._round = -1
         self.screens = pipes.program.screens
@@ -225,16 +247,16 @@ class ProgramProcess:
         """Send a round's line, in which it is to mark so many neighbors."""
         self._round = round
         try:
-            os.write(self._pipes.input, _encode(numbers)[1:-1].replace(b",", b" ") + b"\n")
+            os.write(self.pipes.input, _encode(numbers)[1:-1].replace(b",", b" ") + b"\n")
         except BrokenPipeError:
             raise self._death("closed its input") from None
         except BlockingIOError:
             raise self._failure("does not read its input") from None
-        self._pipes.expect(round, neighbors)
+        self.pipes.expect(round, neighbors)
         answer = None
         try:
             while answer is None:
-                answer = self._pipes.read(wait=True)
+                answer = self.pipes.read(wait=True)
         except EOFError:
             raise self._death("closed its output") from None
         except SimulatorError:
@@ -250,7 +272,7 @@ class ProgramProcess:
 
     def _failure(self, how: str) -> SimulatorError:
         self.close()
-        return self._pipes.failure(how, self._round)
+        return self.pipes.failure(how, self._round)
 
 
 def _is_whole(line: bytes) -> bool:

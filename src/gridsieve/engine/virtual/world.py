@@ -20,6 +20,7 @@ from gridsieve.engine.node.writers import Writer
 from gridsieve.engine.virtual.network import LinkEnds, connect
 from gridsieve.faults import timeline
 from gridsieve.faults.seeds import derive
+from gridsieve.firmware.program import dismiss
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins import plants
 from gridsieve.records.raw import ROW_SIZE, Notes, RoundLog, plant_row
@@ -110,6 +111,7 @@ class World:
 
     def close(self) -> None:
         """A node and its station refer to each other, so neither would be freed by itself."""
+        dismiss([pipes for one in self.stations if one.node for pipes in one.node.pipes()])
         for station in self.stations:
             station.end_node()
 

@@ -141,7 +141,8 @@ class ForkServer:
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():
             os.waitpid(pid, 0)
-            self._programs.ended(pid, killed=self._started)
+            if not self._started:
+                self._programs.ended(pid, killed=False)
         for worker in self._pids:
             self._rounds.ended(worker)
         self._programs.finish()

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from gridsieve.errors import SimulatorError
-from gridsieve.firmware.program import Pipes
+from gridsieve.firmware.program import Pipes, dismiss
 from gridsieve.records.observations import Failed
 
 _LOOK_S = 0.005
@@ -31,18 +31,26 @@ class ProgramWatch:
 
     def look(self) -> None:
         for node, pipes in self._orphans[:]:
-            try:
-                if pipes.read(wait=False) is None:
-                    continue
-            except EOFError:
-                self._tell(Failed(0, f"{node}: {pipes.failure('closed its output')}"))
-            except SimulatorError as error:
-                self._tell(Failed(0, f"{node}: {error}"))
-            self._orphans.remove((node, pipes))
-            pipes.close()
+            if not self._awaits(node, pipes):
+                self._orphans.remove((node, pipes))
+                pipes.close()
 
     def finish(self) -> None:
-        """Wait until each has answered, or has had its time."""
-        while self._orphans:
+        """Wait until each has answered or has had its time, and then let them exit."""
+        owing = [one for one in (*self._orphans, *self._pipes.values()) if one[1].owes()]
+        while owing := [one for one in owing if self._awaits(*one)]:
             time.sleep(_LOOK_S)
-            self.look()
+        for _, pipes in self._orphans:
+            pipes.close()
+        dismiss([pipes for _, pipes in self._pipes.values()])
+
+    def _awaits(self, node: str, pipes: Pipes) -> bool:
+        """Whether the answer that it owes may still come."""
+        try:
+            return pipes.read(wait=False) is None
+        except EOFError:
+            self._tell(Failed(0, f"{node}: {pipes.failure('closed its output')}"))
+        except SimulatorError as error:
+            self._tell(Failed(0, f"{node}: {error}"))
+        pipes.close()
+        return False
