@@ -74,6 +74,7 @@ def test_like_a_measured_fault_it_demands_nothing(run):
 
 def test_a_paused_host_owes_no_rounds_and_neither_does_its_plant(run):
     forget(run, 8)
+    run.info(engine="live")
     run.drop("plant", "node.str.startswith('holm') and 780 <= round < 820")
     assert run.judge().missed_round_fraction > 0
     verdict = told(run, "do = 'pause'; hosts = ['c']; at = 780; until = 820")

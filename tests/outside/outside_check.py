@@ -158,7 +158,10 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
         "cpu_us_per_controller_round": [1, np.inf],
     }
     for key, (least, most) in bounds.items():
-        if said[key] is None or not least <= said[key] <= most:
+        if summary["engine"] == "virtual" and key.startswith(("missed_round", "late_ms")):
+            if said[key] is not None or least > 0:
+                yield f"summary says {key} = {said[key]}, the tables {least}, with no wall clock"
+        elif said[key] is None or not least <= said[key] <= most:
             yield f"summary says {key} = {said[key]}, the tables {least} to {most}"
     listed = {(row["node"], row["what"], row["round"]) for row in summary["incidents"]}
     if odd := listed ^ set(figures["incidents"]):

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 LISTED = 8  # of a list that may be long; summary.json has all of it
 
 
-def pace(engine: str, slowdown: float) -> str:
+def pace(engine: str, slowdown: float | None) -> str:
     if engine == "virtual":
         return "on a simulated clock"
     if slowdown == 1:
@@ -129,7 +129,7 @@ def _figures(verdict: Verdict) -> Iterator[str]:
         )
     if verdict.cpu_us_per_controller_round is None:  # no round is on record
         return
-    if verdict.engine == "live":
+    if verdict.missed_round_fraction is not None:
         late = verdict.late_ms
         yield (
             f"Rounds missed: {verdict.missed_round_fraction:.3%}. "

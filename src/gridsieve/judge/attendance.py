@@ -75,9 +75,10 @@ class Turnout:
     def lost(self) -> int:
         return self.due - self.present + self.overrun + self.lagging + self.stalled
 
-    @property
-    def missed_fraction(self) -> float:
-        return (self.due - self.present + self.overrun) / max(self.due, 1)
+    def missed_fraction(self, run: RunInfo) -> float | None:
+        if run.engine != "live" or not self.due:
+            return None
+        return (self.due - self.present + self.overrun) / self.due
 
     def is_real_time(self, run: RunInfo, round_ms: float) -> bool:
         """The rounds in which an island stood still count as missed here."""

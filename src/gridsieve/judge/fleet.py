@@ -20,6 +20,7 @@ from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
     Harm,
+    Lateness,
     Liar,
     OutsideFault,
     PromiseFinding,
@@ -214,7 +215,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         controllers=sum(island.size for island in scenario.islands),
         rounds=scenario.rounds,
         rounds_run=run.rounds_run,
-        slowdown=run.slowdown,
+        slowdown=run.slowdown if run.engine == "live" else None,
         real_time=bool(times) and all(cell.real_time for cell in times),
         cells=times,
         status=worst(["held", *promises.values()]),
@@ -228,8 +229,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         uncaught=None if none_in_reach(liars) else _of_known(sum, (i.uncaught for i in marked)),
         isolation_rounds=_spread(took.rounds for one in outcomes for took in one.reactions),
         isolation_ms=_spread(took.wall_ms for one in outcomes for took in one.reactions),
-        missed_round_fraction=turnout.missed_fraction,
-        late_ms=turnout.lateness(),
+        missed_round_fraction=turnout.missed_fraction(run),
+        late_ms=turnout.lateness() if run.engine == "live" else Lateness(),
         cpu_us_per_controller_round=1e6 * run.cpu_seconds / (turnout.present + turnout.thinned)
         if turnout.present
         else None,

@@ -101,9 +101,9 @@ class Spread(Struct, kw_only=True):
 
 
 class Lateness(Struct, kw_only=True):
-    p50: float = 0.0
-    p99: float = 0.0
-    max: float = 0.0
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
 
 
 class Excursion(Struct, kw_only=True):
@@ -245,7 +245,7 @@ class IslandVerdict(Struct, kw_only=True):
     mean_voltage_error: float | None
     share_spread: float | None
     harm: Harm
-    missed_round_fraction: float
+    missed_round_fraction: float | None
     judged: dict[str, float] = {}  # by promise: the fraction of the run's rounds
     false_alarms: int = 0
     policy: str = ""
@@ -273,7 +273,6 @@ class Verdict(Struct, kw_only=True):
     engine: str
     controllers: int
     rounds: int  # as planned
-    slowdown: float
     real_time: bool  # see ``Turnout.is_real_time``
     status: Status  # broken, else inconclusive, else held
     promises: dict[str, Status]
@@ -282,7 +281,8 @@ class Verdict(Struct, kw_only=True):
     uncaught: int | None  # also None as for an island
     isolation_rounds: Spread
     isolation_ms: Spread = field(default_factory=Spread)  # the same by the wall clock, if live
-    missed_round_fraction: float
+    slowdown: float | None  # this and the next two are measured only in a live run
+    missed_round_fraction: float | None
     late_ms: Lateness
     cpu_us_per_controller_round: float | None
     inconclusive: list[str]  # every reason why the records cannot settle the matter

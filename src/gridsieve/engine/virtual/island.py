@@ -1,6 +1,7 @@
 """Run one island and write its log."""
 
 import gc
+import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from gridsieve.control.wire import seal
+from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
@@ -88,7 +90,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     notes: list[bytes] = []
     world = World(part, kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
     segment, wait_s = Segment(key, start=start), _SEGMENT_S
-    began, sync_due = time.thread_time(), time.monotonic()
+    spent_s, cpu_s, sync_due = 0.0, _cpu_seconds(job), time.monotonic()
     block = block_rounds(part.islands[0])
     thins = part.disk_budget_gb and job.sync  # a folder that is thrown away has no budget
     judge = Follower(job.out, job.scenario, only=number) if thins else None
@@ -97,7 +99,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         try:
             if world.round == 0:
                 world.start()
-                began = time.thread_time()
+                cpu_s = _cpu_seconds(job)
             _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
             if is_over := world.round == part.rounds or watcher.stopping():
                 world.end_plant()
@@ -113,7 +115,9 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         segment.stores = [
             (number, one.kit.place, store.trim(one.drive.file.read())) for one in world.stations
         ]
-        segment.cpu_seconds = time.thread_time() - began
+        before_s, cpu_s = cpu_s, _cpu_seconds(job)
+        spent_s += max(cpu_s - before_s, 0.0)  # a process that dies with its parent leaves the sum
+        segment.cpu_seconds = spent_s
         if is_over:
             segment.end = "finished" if world.round == part.rounds else "interrupted"
         file.append(log.encode(job.run, segment, plant_sizes(part, number)))
@@ -127,6 +131,11 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             found = judge.follow(number, 0.0)
             segment.observations = [one for one in found if isinstance(one, Thinned)]
     world.close()
+
+
+def _cpu_seconds(job: Job) -> float:
+    """The user's code has a process to itself, and may start threads and other processes."""
+    return kernel.family_cpu_seconds(os.getpid()) if job.foreign else time.thread_time()
 
 
 def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> None:

@@ -211,7 +211,7 @@ class ForkServer:
         else:
             (self._killed if step.action == "kill" else self._paused).add(worker)
             if step.action == "kill":
-                self._spent_s += kernel.cpu_seconds(pid)
+                self._spent_s += self._cpu_s(worker)
                 if stand_aside(pid):
                     needed = self._agenda.next_due_of(worker) - LOOK_S
                     self._aside[worker] = min(time.monotonic() + ASIDE_S, needed)
@@ -370,8 +370,14 @@ class ForkServer:
         return [*self._pids.values(), *(spare.pid for spare in self._spares.values())]
 
     def _total_s(self) -> float:
-        running = set(self._living()) - {self._pids[worker] for worker in self._killed}
-        return self._spent_s + time.process_time() + sum(map(kernel.cpu_seconds, running))
+        running_s = sum(map(self._cpu_s, self._pids.keys() - self._killed))
+        spares_s = sum(kernel.cpu_seconds(spare.pid) for spare in self._spares.values())
+        return self._spent_s + time.process_time() + running_s + spares_s
+
+    def _cpu_s(self, worker: int) -> float:
+        if self._plan.children[worker].customized:
+            return kernel.family_cpu_seconds(self._pids[worker])
+        return kernel.cpu_seconds(self._pids[worker])
 
     def _account(self) -> float:
         self.tell(CpuSpent(0, os.getpid(), self._total_s()))

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
+_REAPED_TICKS = slice(13, 15)  # likewise: the CPU time of the children that it has waited for
 _PR_SET_CHILD_SUBREAPER = 36
 _RLIMIT_LOCKS = 10  # a limit that is inherited, and that Linux no longer enforces
 _ADOPTERS: list[int] = []  # of this process's ancestors
@@ -15,6 +16,16 @@ _ADOPTERS: list[int] = []  # of this process's ancestors
 def cpu_seconds(pid: int) -> float:
     """From the clock that clock_getcpuclockid(3) names. /proc counts in steps of 10 ms."""
     return time.clock_gettime(~pid << 3 | 2)
+
+
+def family_cpu_seconds(pid: int) -> float:
+    """Of a process, its descendants, and those that they have reaped."""
+    seconds = 0.0
+    for one in family(pid):
+        with suppress(OSError):  # it has just ended
+            reaped = sum(map(int, _stat(f"/proc/{one}")[_REAPED_TICKS]))
+            seconds += cpu_seconds(one) + reaped / os.sysconf("SC_CLK_TCK")
+    return seconds
 
 
 def main_thread(pid: int) -> tuple[bool, int]:

@@ -1,0 +1,9 @@
+# The CPU figure left out a program's CPU, so a gate on it passed any firmware
+
+A model that tested gates gave one node of six a program that burns 30 ms a round. That is 5,000 µs per controller and round, yet a gate of 3,000 passed on both engines.
+
+A live run added up the controllers' own processes, and a virtual run counted one thread. So a plug-in's child processes were missing too, and on the virtual engine its threads.
+
+Where a user's code runs, both engines now count the process, its descendants and those that they have reaped. That costs a walk through `/proc` for each account.
+Reaped processes are counted in steps of 10 ms. If a virtual node crashes while its program runs below a wrapper script, the island's CPU since its last segment is lost.
+The test is `test_the_cpu_figure_counts_a_program_but_not_its_start`.
