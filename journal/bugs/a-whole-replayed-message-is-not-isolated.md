@@ -20,5 +20,5 @@ In 500 directed replays beside a node with no other neighbor, 89 broke `caught` 
 A node with no other neighbor that missed the start has only the sender's gate to go by. I tried that, and it fails where the estimates move by less than the gate's step of 1/4096.
 The xfail is `test_a_node_with_no_other_neighbor_isolates_a_replay_that_began_unheard_at_rest`.
 
-After the observer's restart it is [weaker](a-restarted-node-was-slow-to-isolate-a-replayer.md). Nor is the proof used for words over 1,024 rounds old, or under a plug-in with a `prepare` of its own, which may edit quotes.
+After the observer's restart it is [weaker](a-restarted-node-was-slow-to-isolate-a-replayer.md). Nor is the proof used for words over 1,024 rounds old, or for a message whose quotes [a plug-in has edited](prepare-turned-off-the-replay-proof.md).
 A replayer that drops its quotes is a `forge`.

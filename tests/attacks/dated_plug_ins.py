@@ -13,6 +13,14 @@ class WildRound(Attack):
         return [self.seal(slot, Packet(Message(self.site.index, 1, 0, self.options["round"])))]
 
 
+class Picky(Screened):
+    """Has a ``prepare`` of its own, which misquotes nobody."""
+
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        message.keep_quotes(2)
+
+
 class Lagging(Screened):
     """Averages each neighbor's message before the last."""
 

@@ -56,6 +56,12 @@ def test_a_policy_that_quotes_older_estimates_isolates_nobody(tmp_path):
     assert isolations(tmp_path, [], 60, control=control)[1] == set()
 
 
+def test_a_policy_that_prepares_its_messages_still_isolates_a_replay(tmp_path):
+    replay = hijack("L", 250, "replay", plays="message") | {"age": 50}
+    found = isolations(tmp_path, [replay], 280, control={"policy": f"{PLUG_INS}:Picky"})[1]
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+
+
 def test_no_second_hijack_covers_up_the_plain_lie_of_a_spoof(tmp_path):
     events = [hijack("L", 100, "spoof", spare=1) | {"share": 0.2}, hijack("L", 100, "stealth")]
     assert isolations(tmp_path, events, 130)[1] == {("b", "L", "wrong result")}

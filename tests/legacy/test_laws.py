@@ -80,3 +80,9 @@ def test_a_flag_that_the_release_did_not_know_still_proves_a_malformed_datagram(
     packet.message.overdraws = True
     assert examined(2, encode_packet(packet), screen.MALFORMED).outcome == "proven"
     assert examined(LAW, encode_packet(packet), screen.MALFORMED).outcome == "refuted"
+
+
+def test_a_flag_that_only_a_plug_in_sets_proves_a_malformed_datagram_under_screened():
+    packet = decode_packet(BODIES[0], Proofs(SCENARIO, SCENARIO.islands[0], [], b"")._site.grid)
+    packet.message.edited = True
+    assert examined(LAW, encode_packet(packet), screen.MALFORMED).outcome == "proven"

@@ -63,6 +63,7 @@ class Message:
         self.aim_share = 0.0  # neighbors pull the share only toward this
         self.quote_count: i64 = 0
         self.quotes = vec[float]()  # one after the other; any beyond that count are spare
+        self.edited = False  # whether a plug-in has changed a quote or the last estimates
         # The safe intervals, in which the estimates that the sender reports must lie.
         self.low_voltage = 0.0
         self.high_voltage = 0.0

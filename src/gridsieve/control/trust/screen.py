@@ -79,6 +79,11 @@ def wrong_round(message: Message) -> bool:
     return not dated and not message.flags & JOINING
 
 
+def vouches(message: Message, policy: Policy) -> bool:
+    """Whether its quotes and last estimates must be true. Only a plug-in may say otherwise."""
+    return policy.quotes_truly or not message.edited
+
+
 def offers(packet: Packet) -> bool:
     """Whether the receiver may average its estimates."""
     return packet.echo_stamp != 0 and not packet.message.flags & (JOINING | SENSOR_FAULT)
@@ -137,7 +142,7 @@ class Screen:
         if wrong_round(message):
             return WRONG_ROUND
         # Its quote may be of an earlier life, or one that a plug-in has edited.
-        checkable = packet.echo == self._incarnation and self._policy.quotes_truly
+        checkable = packet.echo == self._incarnation and vouches(message, self._policy)
         if checkable and self._replays.hear(slot, message):
             return REPLAYED
         gate = self._gate

@@ -52,6 +52,7 @@ _AT_FLOOR: Final = 4
 _AT_CEILING: Final = 8
 _STEERING: Final = 16
 _OVERDRAWS: Final = 32
+_EDITED: Final = 64
 
 _OUT_OF_RANGE: Final = "a count, round or index is out of range"
 _OUT_OF_BOUNDS: Final = "a value is not a number, or out of all bounds"
@@ -129,6 +130,7 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     state = message.flags & (JOINING | SENSOR_FAULT)
     state |= _AT_FLOOR * i64(message.at_floor) | _AT_CEILING * i64(message.at_ceiling)
     state |= _STEERING * i64(message.steering) | _OVERDRAWS * i64(message.overdraws)
+    state |= _EDITED * i64(message.edited)
     quotes: i64 = message.quote_count
     fields: i64 = len(message.fields)
     readings = packet.rows + len(packet.readings)
@@ -181,13 +183,14 @@ def read_packet(frame: Frame, grid: Grid, packet: Packet) -> str | None:
     end = _HEAD + _QUOTE_WORDS * quotes + fields + READING_WORDS * readings + _in_words(records)
     if size != WORD_BYTES * (end - 1) or quotes > MOST_NEIGHBORS or fields > MOST_FIELDS:
         return "the datagram's length does not fit its counts"
-    if state >= 2 * _OVERDRAWS:
+    if state >= 2 * _EDITED:
         return "the message has unknown flags"
     if not _read_values(message, words):
         return _OUT_OF_BOUNDS
     message.flags = state & (JOINING | SENSOR_FAULT)
     message.at_floor, message.at_ceiling = state & _AT_FLOOR != 0, state & _AT_CEILING != 0
     message.steering, message.overdraws = state & _STEERING != 0, state & _OVERDRAWS != 0
+    message.edited = state & _EDITED != 0
     if not _read_wholes(packet, words, grid):
         return _OUT_OF_RANGE
     if (flaw := _read_quotes(message, words, quotes, grid)) is not None:

@@ -202,7 +202,8 @@ class Proofs:
     def _malformed(self, body: bytes) -> Evidence:
         try:
             packet = decode_packet(body, self._site.grid)
-            if self._law and self._law.has_unknown_flags(packet):
+            needs_plugin = packet.message.edited and self._policy is not None
+            if needs_plugin or (self._law and self._law.has_unknown_flags(packet)):
                 raise Malformed("the message has unknown flags")
         except Malformed as flaw:
             words = f"Under its link's key it sent a datagram that no controller makes: {flaw}."
