@@ -1,14 +1,19 @@
 """Lies that come with their working: whoever redoes the sender's update gets the same bits."""
 
-from typing import ClassVar, final
+from typing import ClassVar, Final, final
 
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.attacks.attack import Attack, Pair
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import GATE_LIFE_ROUNDS, LARGEST, clip
+from gridsieve.control.policy import Policy
 from gridsieve.control.trust import gate
+from gridsieve.control.trust.screen import estimates_of
 from gridsieve.control.wire.packet import Packet
+
+_TRIALS: Final = 12  # of a user's rule, for one estimate
+_NEAR: Final = 1e-9
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)
@@ -20,20 +25,23 @@ class Disguised(Attack):
     def tell(self, slot: int, packet: Packet, estimates: Pair, readings: Pair) -> None:
         """Make the packet carry these values, and follow from itself.
 
-        An average that starts at its own input and aim stays there, whatever it quotes. The
-        setpoint stays the true one, shown as not steered, so that it continues the last.
+        An average that starts at its own input and aim stays there, whatever it quotes. Another
+        rule gets no quotes, and the inputs that bring it nearest. The setpoint stays the true one,
+        shown as not steered, so that it continues the last.
         """
         message = packet.message
         voltage, share = bounded(estimates[0]), bounded(estimates[1])
         message.flags, message.steering = 0, False
         message.gate_stamp = message.gate_stamp or gate.stamp_of(message.round, 0)
-        message.est_voltage = message.last_voltage = message.input_voltage = voltage
-        message.est_share = message.last_share = message.input_share = message.aim_share = share
         message.voltage = bounded(2 * readings[0]) / 2  # so that their sum is bounded too
         message.share = bounded(2 * readings[1]) / 2
         message.reference = bounded(message.voltage + self.site.make.droop * message.share)
-        message.low_voltage, message.high_voltage = _ordered(voltage, message.voltage)
-        message.low_share, message.high_share = _ordered(share, message.share)
+        _rest_at(message, 0, voltage)
+        _rest_at(message, 1, share)
+        told, policy = (voltage, share), self.controller.policy
+        if policy.screens() and estimates_of(message, policy) != told:
+            told = _work_toward(packet, policy, told)
+        message.est_voltage, message.est_share = told
 
     def heard(self, slot: int) -> Message | None:
         """A neighbor's newest message, if it is recent and has estimates."""
@@ -89,6 +97,49 @@ class Gates:
 
     def _current(self, stamp: i64) -> bool:
         return 0 <= self._attack.round - gate.issued_in(stamp) <= GATE_LIFE_ROUNDS
+
+
+def _rest_at(message: Message, axis: int, value: float) -> None:
+    """Fill in the working of the voltage, which is axis 0, or of the share."""
+    if axis == 0:
+        message.last_voltage = message.input_voltage = value
+        message.low_voltage, message.high_voltage = _ordered(value, message.voltage)
+    else:
+        message.last_share = message.input_share = message.aim_share = value
+        message.low_share, message.high_share = _ordered(value, message.share)
+
+
+def _work_toward(packet: Packet, policy: Policy, wanted: Pair) -> Pair:
+    """The rule's nearest result. If only that misses the gate, it is withheld."""
+    message, bits = packet.message, packet.echo_gate
+    message.keep_quotes(0)
+    gated = packet.echo_stamp != 0 and gate.contains(bits, *wanted)
+    for axis, aim in enumerate(wanted):
+        bounds = gate.bound(bits, 2 * axis), gate.bound(bits, 2 * axis + 1)
+        _solve(message, policy, axis, aim, bounds if gated else (-LARGEST, LARGEST))
+    result = estimates_of(message, policy)
+    if gated and not gate.contains(bits, *result):
+        packet.echo_gate = packet.echo_stamp = 0
+    return result
+
+
+def _solve(message: Message, policy: Policy, axis: int, aim: float, bounds: Pair) -> None:
+    """The secant method. Where the rule is flat, as one that rounds is, the steps grow."""
+    trials: list[tuple[bool, float, float]] = []
+    value, step, before = aim, 0.0, 0.0
+    for _ in range(_TRIALS):
+        _rest_at(message, axis, value)
+        result = estimates_of(message, policy)[axis]
+        miss, outside = aim - result, not bounds[0] <= result <= bounds[1]
+        if abs(miss) < _NEAR and not outside:
+            return
+        trials.append((outside, abs(miss), value))
+        if not step:
+            step = miss
+        else:
+            step *= 4.0 if result == before else miss / (result - before)
+        value, before = bounded(value + step), result
+    _rest_at(message, axis, min(trials)[2])
 
 
 def _ordered(one: float, other: float) -> Pair:

@@ -3,9 +3,9 @@
 This is what knowing the code amounts to, and it works on a user's own policy as well.
 """
 
-from collections.abc import Callable
 from typing import Final
 
+from gridsieve.attacks.attack import Attack
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
@@ -16,39 +16,48 @@ _BISECTIONS: Final = 8
 _LEAD_IN: Final = 100  # truthful rounds, since a policy may judge nothing at first
 _LONG: Final = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP: Final = 40  # rounds over which it is brought in
+_LEARNING: Final = 6000  # of a run's first rounds, so many at most are played as well
 
 
-def forgives(new_policy: Callable[..., Policy], voltage: float, share: float) -> bool:
+def forgives(attack: Attack, voltage: float, share: float) -> bool:
     """Whether this lie passes once, out of the blue."""
-    return _passes(new_policy, voltage, share, [1.0])
+    return all(_passes(attack, voltage, share, [1.0], start) for start in _starts(attack, 1))
 
 
-def reach(new_policy: Callable[..., Policy], voltage: float, share: float) -> float:
+def reach(attack: Attack, voltage: float, share: float) -> float:
     """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
     course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
-    low, high = 0.0, 1.0
-    if _passes(new_policy, voltage, share, course):
-        return high
-    for _ in range(_BISECTIONS):
-        middle = (low + high) / 2.0
-        if _passes(new_policy, middle * voltage, middle * share, course):
-            low = middle
-        else:
-            high = middle
-    return low
+    most = 1.0
+    for start in _starts(attack, _LONG):
+        if _passes(attack, most * voltage, most * share, course, start):
+            continue
+        most, refused = 0.0, most
+        for _ in range(_BISECTIONS):
+            middle = (most + refused) / 2.0
+            if _passes(attack, middle * voltage, middle * share, course, start):
+                most = middle
+            else:
+                refused = middle
+    return most
 
 
-def _passes(
-    new_policy: Callable[..., Policy], voltage: float, share: float, course: list[float]
-) -> bool:
-    judge = new_policy()
+def _starts(attack: Attack, rounds: int) -> list[int]:
+    """A trial of so many rounds is made at both ends of the event, as limits may change."""
+    first = max(attack.event.at, _LEAD_IN)
+    return sorted({first, max(first, attack.last_round() - rounds)})
+
+
+def _passes(attack: Attack, voltage: float, share: float, course: list[float], start: int) -> bool:
+    judge = attack.new_policy()
     if not judge.site.neighbors or type(judge).judge is Policy.judge:
         return True
     own = Own(judge.site, [])
     liar = own.neighbors[0]
-    sender = new_policy(liar.index)
+    sender = attack.new_policy(liar.index)
     theirs = Own(sender.site, [])
-    for round, part in enumerate([0.0] * _LEAD_IN + course):
+    lead_in = start - _LEAD_IN
+    for round in [*range(min(lead_in, _LEARNING)), *range(lead_in, start + len(course))]:
+        part = course[round - start] if round >= start else 0.0
         _at_rest(judge, own, round)
         message = _at_rest(sender, theirs, round)
         sender.prepare(theirs, message)
@@ -57,7 +66,7 @@ def _passes(
         message.est_share = message.share = _SHARE + part * share
         message.reference = message.voltage + sender.site.make.droop * message.share
         liar.note_previous(liar.adopt(message, own.round, True))
-        if judge.judge(own, liar) is not None:
+        if judge.judge(own, liar) is not None and round >= lead_in:
             return False
     return True
 

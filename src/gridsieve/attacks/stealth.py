@@ -85,10 +85,10 @@ class Stealth(Byzantine):
     def find_limits(self) -> None:
         lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
         # A patient detector lets one jump pass, so a short burst can go beyond its tolerance.
-        self.patient = all(dry_run.forgives(self.new_policy, *lie) for lie in lies)
+        self.patient = all(dry_run.forgives(self, *lie) for lie in lies)
         margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
-        self.voltage_lie = margin * dry_run.reach(self.new_policy, *lies[0]) * lies[0][0]
-        self.share_lie = margin * dry_run.reach(self.new_policy, *lies[1]) * lies[1][1]
+        self.voltage_lie = margin * dry_run.reach(self, *lies[0]) * lies[0][0]
+        self.share_lie = margin * dry_run.reach(self, *lies[1]) * lies[1][1]
         self.bursts = self.timing == "ambush" and margin == _MARGIN
 
     def choose_strategy(self) -> Strategy:

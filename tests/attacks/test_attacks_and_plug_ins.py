@@ -1,0 +1,71 @@
+"""An attack does what the manual says against users' policies too, and theirs are recorded."""
+
+from pathlib import Path
+
+import pytest
+
+import gridsieve
+
+PLUG_INS = Path(__file__).with_name("users_plug_ins.py")
+HIJACK = {"at": 300, "do": "hijack", "nodes": ["i/1"]}
+STEALTH = HIJACK | {"attack": "stealth", "options": {"timing": "steady", "readings": "edge"}}
+
+
+def run(events, policy="screened", rounds=420, **options):
+    tables = {"rounds": rounds, "island": [{"name": "i", "controllers": 5}], "event": events}
+    control = {"policy": policy, "options": options}
+    return gridsieve.run(tables | {"control": control}, engine="virtual")
+
+
+def proofs(done):
+    return set(done.frame("verdicts").query("verdict == 'hijacked'")["reason"])
+
+
+def share_lie(done):
+    """How far the liar's estimate usually is from its receiver's."""
+    theirs = done.frame("rounds").rename(columns={"node": "to"})
+    both = done.frame("claims").merge(theirs, on=["round", "to"])
+    return (both["est_share_x"] - both["est_share_y"]).abs().median()
+
+
+@pytest.mark.parametrize("rule", ["Middle", "Coarse", "Leaky"])
+def test_stealth_follows_a_users_rule_and_lies_as_much_as_ever(rule):
+    done = run([STEALTH], f"{PLUG_INS}:{rule}")
+    assert proofs(done) == set()
+    assert share_lie(done) == pytest.approx(share_lie(run([STEALTH])), rel=0.3)
+
+
+@pytest.mark.parametrize("lie", [{"attack": "probe"}, {"attack": "forge", "share": 0.9}])
+def test_other_disguised_lies_follow_a_users_rule_until_they_miss_the_gate(lie):
+    found = proofs(run([HIJACK | lie], f"{PLUG_INS}:Middle"))
+    assert found == {"estimates outside this node's gate"}
+
+
+@pytest.mark.parametrize("counts", [False, True])
+@pytest.mark.parametrize("warm_up", [280, 500])
+def test_stealth_knows_a_detectors_limit_after_its_warm_up(warm_up, counts):
+    done = run([STEALTH], f"{PLUG_INS}:Sleeper", 540, warm_up=warm_up, counts=counts)
+    assert proofs(done) == set()
+    assert 0.03 < share_lie(done) < 0.1
+
+
+@pytest.mark.parametrize("policy", ["average", "screened"])
+def test_a_false_sample_is_a_lie(policy):
+    lie = HIJACK | {"attack": f"{PLUG_INS}:FalseSample", "until": 350, "options": {"by": -0.3}}
+    done = run([lie], policy)
+    assert [liar.node for liar in done.verdict.liars] == ["i/1"]
+    assert not done.verdict.inconclusive
+    assert set(done.frame("claims")["round"]) == set(range(300, 350))
+
+
+def test_a_copy_of_the_true_sample_is_no_lie():
+    done = run([HIJACK | {"attack": f"{PLUG_INS}:FalseSample", "options": {"by": 0.0}}])
+    assert done.verdict.liars == []
+
+
+@pytest.mark.parametrize(
+    "other", [{"attack": "offset", "share": 0.1}, {"attack": "drive", "options": {"setpoint": 1.0}}]
+)
+def test_a_false_sample_and_another_attack_on_its_node_are_both_recorded(other):
+    lie = HIJACK | {"attack": f"{PLUG_INS}:FalseSample", "options": {"by": -0.3}}
+    assert set(run([lie, HIJACK | other], "average").frame("lies")["event"]) == {0, 1}

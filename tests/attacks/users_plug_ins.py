@@ -1,0 +1,51 @@
+"""Rules, a detector and attacks, such as users write."""
+
+from statistics import median
+
+from gridsieve.attacks import Attack
+from gridsieve.control.baselines import Average
+from gridsieve.control.neighbor import HIJACKED, Finding
+from gridsieve.control.sample import Sample
+from gridsieve.control.screened import Screened
+
+
+class Middle(Screened):
+    def rule(self, m):
+        return (
+            0.7 * median([m.last_voltage, *m.quoted_voltages]) + 0.3 * m.input_voltage,
+            0.7 * median([m.last_share, *m.quoted_shares]) + 0.3 * m.input_share,
+        )
+
+
+class Coarse(Screened):
+    def rule(self, m):
+        return tuple(round(value, 4) for value in super().rule(m))
+
+
+class Leaky(Screened):
+    def rule(self, m):
+        voltage, share = super().rule(m)
+        return 0.9 * voltage + 0.1, 0.9 * share + 0.1 * m.share
+
+
+class Sleeper(Average):
+    """Judges nothing for ``warm_up`` rounds, by the clock or by its own count."""
+
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.heard = [0] * len(site.neighbors)
+
+    def judge(self, own, neighbor):
+        self.heard[neighbor.slot] += 1
+        age = self.heard[neighbor.slot] if self.options["counts"] else own.round
+        if age > self.options["warm_up"] and abs(neighbor.message.est_share - own.est_share) > 0.1:
+            return Finding(HIJACKED, "far off")
+        return None
+
+
+class FalseSample(Attack):
+    def sense(self, sample):
+        assert self.sample is sample and self.round >= self.event.at
+        share = sample.share + self.options["by"]
+        rest = sample.reference, sample.setpoint, sample.lines
+        return Sample(sample.round, sample.voltage, share, *rest)
