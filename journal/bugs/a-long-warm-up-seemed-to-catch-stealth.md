@@ -8,4 +8,5 @@ The imagined run now starts in round 0, and tries the lie at the event's start a
 The test is `test_stealth_knows_a_detectors_limit_after_its_warm_up`.
 
 The trials take time in proportion to the event's round, so only a run's first 6,000 rounds are played. A detector that counts more calls than that before it judges still fools the attack.
-A program that screens cannot be copied, so `stealth` tries its lies on the island's policy instead. I did not start further copies of it, since a program may write files or own a device. Both have an xfail in `test_attacks_and_plug_ins.py`.
+A program that screens cannot be copied, so `stealth` tries its lies on the island's policy instead. I did not start further copies of it, since a program may write files or own a device.
+The xfails are `test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up` and `test_stealth_stays_within_what_the_program_accepts`.

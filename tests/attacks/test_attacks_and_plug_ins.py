@@ -49,6 +49,11 @@ def test_stealth_knows_a_detectors_limit_after_its_warm_up(warm_up, counts):
     assert 0.03 < share_lie(done) < 0.1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its trials skip rounds after 6,000")
+def test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up():
+    assert proofs(run([STEALTH], f"{PLUG_INS}:Sleeper", 6400, warm_up=6300, counts=True)) == set()
+
+
 @pytest.mark.parametrize("policy", ["average", "screened"])
 def test_a_false_sample_is_a_lie(policy):
     lie = HIJACK | {"attack": f"{PLUG_INS}:FalseSample", "until": 350, "options": {"by": -0.3}}
