@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
 from gridsieve import scenario as scenarios
+from gridsieve.engine.progress import Findings, Progress
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
 from gridsieve.runfolder import names
@@ -27,7 +28,6 @@ if TYPE_CHECKING:
     import pandas
     import pyarrow
 
-    from gridsieve.engine.progress import Progress
     from gridsieve.judge.verdict import Verdict
     from gridsieve.tools.charts import Figure
     from gridsieve.tools.compare import Comparison
@@ -207,7 +207,22 @@ def run(
     result.save()
     if out is not None if report is None else report:
         result.report(workers=workers)
+    if engine == "live" and isinstance(progress, Findings):
+        _tell_last_breaks(progress, result.verdict, verdicts.announced)
     return result
+
+
+def _tell_last_breaks(progress: Findings, verdict: Verdict, told: set[tuple[str, str]]) -> None:
+    """The judge that follows a run is some hundred rounds behind when that ends."""
+    for island, promise, first in verdict.breaks():
+        if (island, promise) in told:
+            continue
+        if first:
+            progress.broken(first.round, island, first.node, promise, first.words)
+        else:
+            progress.broken(
+                verdict.rounds_run, island, "", promise, "it broke before the run ended"
+            )
 
 
 def compare(

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -21,6 +21,7 @@ class Verdicts:
     fail_fast: bool = False  # end the run at the first broken promise
     tell: Callable[[Verdict], None] = lambda _: None  # is called before the tables are made
     islands: list[str] | None = None  # whose long tables to make; by default all, if they fit
+    announced: set[tuple[str, str]] = field(default_factory=set)  # each break's island and promise
     conclusion: Conclusion | None = None
     sealed: bool = False  # the folder was finished from that conclusion
     stood_in: Path | None = None  # the run folder, if this host has taken the place of host 0

@@ -1,6 +1,6 @@
 """The verdict on a run: the content of ``summary.json``."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from typing import Annotated, Final, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
@@ -316,6 +316,15 @@ class Verdict(Struct, kw_only=True):
     @property
     def incident_count(self) -> int:
         return len(self.incidents) + self.unlisted_incidents
+
+    def breaks(self) -> Iterator[tuple[str, str, Violation | None]]:
+        """Each island and promise that broke, with its first violation if that is listed."""
+        for island in self.islands:
+            for promise, status in island.promises.items():
+                if status == "broken":
+                    found = self.findings[promise].violations
+                    first = next((one for one in found if one.island == island.name), None)
+                    yield island.name, promise, first
 
     @property
     def exit_code(self) -> int:

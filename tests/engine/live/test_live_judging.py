@@ -10,8 +10,9 @@ import pytest
 from live_rigs import ENDLESS, hijack, scenario, wait_for
 from processes import is_judge
 
-from gridsieve import judge
+from gridsieve import api, judge
 from gridsieve.engine.live import operator
+from gridsieve.engine.progress import Silent
 from gridsieve.records import log
 from gridsieve.records.info import as_json
 
@@ -33,6 +34,19 @@ def on_a_busy_core():
 def assert_judged_as_it_ran(run):
     assert "judging the records" not in run.text, run.text
     assert run.summary == json.loads(as_json(judge.judge(run.out)))
+
+
+def test_progress_hears_once_of_each_break_however_late_it_is():
+    told = []
+
+    class Alarm(Silent):
+        def broken(self, round, island, node, promise, words):
+            told.append(promise)
+
+    lie = {"at": 20, "do": "hijack", "nodes": ["i/0"], "attack": "constant", "share": 0.0}
+    tables = {"rounds": 80, "island": [{"name": "i", "controllers": 4}], "event": [lie]}
+    promises = api.run(api.build(tables, policy="average"), progress=Alarm()).verdict.promises
+    assert told and sorted(told) == sorted(name for name in promises if promises[name] == "broken")
 
 
 def test_fail_fast_ends_a_run_at_the_first_broken_promise(start, write, on_a_busy_core):

@@ -16,6 +16,7 @@ from gridsieve.engine.live.peers import Peers
 from gridsieve.engine.live.processes.status import PID
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
 from gridsieve.engine.progress import Detached
+from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import SimulatorError
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.records.observations import (
@@ -49,10 +50,10 @@ class Supervision:
         progress: Detached,
         interrupts: Interrupts,
         judge: LocalJudge,
-        fail_fast: bool,
+        verdicts: Verdicts,
     ) -> None:
-        self._judge, self._fail_fast = judge, fail_fast
-        self._broken: set[tuple[str, str]] = set()  # island and promise
+        self._judge, self._fail_fast = judge, verdicts.fail_fast
+        self._broken = verdicts.announced
         self._part, self._peers, self._held = part, peers, held
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()

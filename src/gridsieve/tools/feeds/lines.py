@@ -35,14 +35,12 @@ def of_news(seen: Observation) -> Line | None:
 def of_verdict(verdict: "Verdict") -> Iterator[Line]:
     """A verdict has the round and words of only its earliest few violations."""
     broken: dict[str, list[str]] = {}
-    for island in verdict.islands:
-        for promise in (name for name, status in island.promises.items() if status == "broken"):
-            broken.setdefault(promise, []).append(island.name)
-            found = verdict.findings[promise].violations
-            if first := next((one for one in found if one.island == island.name), None):
-                yield _broken(first.round, island.name, promise, first.node, first.words)
-            else:
-                yield _broken(None, island.name, promise, "", None)
+    for island, promise, first in verdict.breaks():
+        broken.setdefault(promise, []).append(island)
+        if first:
+            yield _broken(first.round, island, promise, first.node, first.words)
+        else:
+            yield _broken(None, island, promise, "", None)
     outcome = {"status": verdict.status, "promises": verdict.promises, "broken": broken}
     yield {"type": "verdict", **outcome, "gate": verdict.gate.status if verdict.gate else None}
 
