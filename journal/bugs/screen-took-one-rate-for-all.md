@@ -4,8 +4,8 @@ Found by a model that tested 8f5c3ec1. It cleared a converter that was polled mo
 
 **Cause.** The island had one step, so each slow sample came after a gap, where any miss may be a transient. The dynamic screen smooths by samples, however far apart. Values were stored by distinct time.
 
-**Fix.** Each node's own test runs at its own step, and without dynamics if its loops settle within that. Rows of one time that give a signal twice are spread over the clock's tick.
+**Fix.** Each node's own test runs at its own step. If its loops settle within that, the test without dynamics dates what the dynamic one finds. Rows of one time that give a signal twice are spread over the clock's tick.
 
 **Test.** tests/tools/screen/test_loggers.py.
 
-**What failed.** The first version accused healthy converters whenever a row fell just after a load step, as a model that tested it showed. Such a node now needs two false samples in a row. `test_a_slow_logs_row_may_fall_into_a_transient`.
+**What failed.** The first version accused healthy converters whenever a row fell just after a load step, as a model that tested it showed. Asking for two false samples in a row still accused 11 of 24 sites whose loads step at every sample. So the dynamic test alone now decides whether there is a finding. `test_a_slow_logs_row_may_fall_into_a_transient`.

@@ -10,4 +10,4 @@ Found by a model that tested 8f5c3ec1. It accused the one converter with fewer d
 
 **What failed.** The first version accused a healthy logger that averages: its noise is far below the stated one, and its repeats come in long runs. The stated noise now counts in full only where the rest of the column mostly changes. Otherwise it is that of a mean of 1,000 samples.
 
-A model that tested the fix found that a column of zeros in pu got a last digit of 1 pu, and so excused itself. A column that never moves now gets at most 1 V or 1 A, and one of zeros the finest digit of its kind.
+A model that tested the fix found that a column of zeros in pu got a last digit of 1 pu, and so excused itself. Capping a constant column's digit at 1 V then accused a steady `0.38` kV. Such a column now has the digits that it is written with, and one of zeros the finest of its kind.

@@ -77,6 +77,7 @@ def test_a_mark_that_stands_is_no_new_catch():
         measure(run(site(hijack("constant", share=0.0, period=50, duty=duty)))) for duty in (1, 0.5)
     )
     assert bursts.delays == steady.delays != [0]
+    assert next(curves.roc([bursts, Detection(delays=[None] * 5)]))["detected"] == 0.5
 
 
 @pytest.mark.parametrize("decimals", [0, 9])

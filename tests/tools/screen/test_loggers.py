@@ -94,6 +94,11 @@ def test_in_the_gap_of_a_flag_a_converter_may_be_at_its_limit(log, tmp_path):
     assert spans(screened(log, tmp_path)) == [("s/b", "0", "599")]
 
 
+def test_a_coarse_voltage_may_never_move(log, tmp_path):
+    log[1, "voltage (kV)"] = (log.pop((1, "voltage")) / 1000).round(1)
+    assert not screened(log, tmp_path).findings
+
+
 def test_a_loggers_mark_is_no_voltage(log, tmp_path):
     log.loc[5:7, (0, "voltage")] = -9999
     with pytest.raises(InputError, match=r"missing = \[-9999\]"):
@@ -131,7 +136,10 @@ def test_a_meter_and_its_bus_go_by_either_name(log, tmp_path):
         assert (found.findings, found.line_samples) == ([], 1)
 
 
-@pytest.mark.parametrize("what, unit, value", [("current", "pu", 0.0), ("voltage", "kV", 0.4)])
+@pytest.mark.parametrize(
+    "what, unit, value", [("current", "pu", 0.0), ("voltage", "kV", "0.40000")]
+)
 def test_a_column_that_never_moves_does_not_excuse_itself(log, tmp_path, what, unit, value):
-    log[1, f"{what} ({unit})"] = 0 * log.pop((1, what)) + value
+    del log[1, what]
+    log[1, f"{what} ({unit})"] = value
     assert spans(screened(log, tmp_path)) == [("s/b", "0", "599")]

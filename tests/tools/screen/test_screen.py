@@ -149,9 +149,10 @@ def test_ideal_sensors_pass_in_a_runs_own_readings(tmp_path):
 
 
 def test_a_slow_logs_row_may_fall_into_a_transient(tmp_path):
-    step = {"at": 300, "do": "load", "nodes": ["i/0", "i/1"], "scale": 2.0}
+    load = {"do": "load", "nodes": ["i/0", "i/1"]}
+    steps = [load | {"at": 100 * at, "scale": 1.0 + at % 2} for at in range(1, 6)]
     grid = {"rounds": 600, "island": [{"name": "i", "controllers": 4, "dynamics": True}]}
-    rows = pd.read_parquet(readings(grid | {"event": [step]}, tmp_path)[1])
+    rows = pd.read_parquet(readings(grid | {"event": steps}, tmp_path)[1])
     slow = rows[rows["round"] % 100 == 0].drop(columns=rows.filter(like="ripple"))
     slow.to_parquet(tmp_path / "slow.parquet", index=False)
     assert screen(grid, tmp_path / "slow.parquet").exit_code == 0

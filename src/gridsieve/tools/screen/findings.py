@@ -134,11 +134,11 @@ class _IslandScreen:
         steps: dict[tuple[str, str], float] = defaultdict(float)
         moving = {key: one.step for key, one in self._series.items() if np.ptp(one.values)}
         for (name, what, to), series in self._series.items():
-            step = min(series.step, 1.0)  # 0.4 kV says nothing of a logger's digits, if it stays so
+            step = series.step
             if (name, what, to) not in moving and (what == "setpoint" or not series.values[0]):
                 step = min((one for key, one in moving.items() if key.what == what), default=0.0)
             if what != "current" or bool(to) == of_lines:
-                steps[name, what] = max(steps[name, what], moving.get(Signal(name, what, to), step))
+                steps[name, what] = max(steps[name, what], step)
         nodes, stated = [*island.converters, *island.meters], sheets.by_node(self._scenario, island)
         for name, node, sheet, kw in zip(self._names, nodes, stated, island.base_kw, strict=True):
             volts = _step(sheet.voltage_step, sheet.voltage_noise) * island.volts
@@ -148,18 +148,13 @@ class _IslandScreen:
             node.resolution_a = amperes + steps[name, "current"]
         return island
 
-    def _site(self, node: int, step_s: float) -> Site:
-        """For a node that is logged so often. If its loops settle meanwhile, it has no dynamics."""
-        slowest = self._sites[node].slowest
-        settling_ms = _SETTLED * max(slowest.settling_ms, slowest.inertia_ms, slowest.line_ms)
-        settles = 1000 * step_s > settling_ms and not np.any(self._ripples(node))
-        key = round_ms, _ = float(f"{1000 * step_s:.3g}"), settles
+    def _site(self, node: int, step_s: float, settled: bool) -> Site:
+        """For a node that is logged so often. A settled one has no dynamics."""
+        key = round_ms, _ = float(f"{1000 * step_s:.3g}"), settled
         if key not in self._paced:
-            scenario, island = (
-                replace(self._scenario, round_ms=round_ms),
-                self._rounded(of_lines=False),
-            )
-            if settles:
+            scenario = replace(self._scenario, round_ms=round_ms)
+            island = self._rounded(of_lines=False)
+            if settled:
                 scenario.rig, island.dynamics = None, False
             self._paced[key] = commission.sites(scenario, island)
         return self._paced[key][node]
@@ -231,23 +226,19 @@ class _IslandScreen:
         )
         known = np.flatnonzero(~np.isnan(voltage) & ~np.isnan(current))
         step_s = self._step_s([self._seconds[known]])
-        usual, site = site, self._site(site.index, step_s)
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
-        columns += self._ripples(site.index)
-        sensors, lines = Sensors(site), [0.0] * len(site.grid.feeders[site.index])
-        accuracy = site.make.accuracy
-        unsound = _stuck(voltage[known], accuracy.voltage_noise, accuracy.voltage_rounding)
-        unsound |= _stuck(current[known], accuracy.current_noise, site.current_rounding)
-        rounds = _rounds(self._seconds[known], step_s)
-        for at, (volts, share, told, low, high, *ripples) in enumerate(
-            zip(*(column[known].tolist() for column in columns), strict=True)
+        columns = [column[known] for column in (*columns, *self._ripples(site.index))]
+        rounds, slowest = _rounds(self._seconds[known], step_s), site.slowest
+        unsound = _unsound(self._site(site.index, step_s, settled=False), rounds, columns)
+        if site.grid.dynamic and 1000 * step_s > _SETTLED * max(
+            slowest.settling_ms, slowest.inertia_ms
         ):
-            round = max(rounds[at], sensors.round + 1)
-            sensors.sense(Sample(round, volts, share, told, told, lines, low, high, *ripples))
-            unsound[at] |= not sensors.sound
-        if usual.grid.dynamic > site.grid.dynamic or site.grid.round_ms > 1.5 * usual.grid.round_ms:
-            # Loads do not step by the logger's clock, so a lone sample may be of a transient.
-            unsound &= np.convolve(np.pad(unsound, 1), [1, 0, 1], "valid")[: len(known)] > 0
+            # That test smooths over samples, however far apart. It says whether, and this one when.
+            rows = _unsound(self._site(site.index, step_s, settled=True), rounds, columns)
+            unsound = rows & (_near(unsound, READING_LIFE_ROUNDS) > 0)
+        elif 1000 * step_s > 1.5 * site.grid.round_ms:
+            # Its setpoint may have moved just before the poll, so a lone sample shows nothing.
+            unsound &= _near(unsound, 1) > 1
         return known[unsound].tolist(), int((~(at_floor & at_ceiling))[known].sum())
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
@@ -302,6 +293,26 @@ def _step(stated: float, noise: float) -> float:
 
 def _rounds(seconds: Array, step_s: float) -> list[int]:
     return list(np.rint((seconds - seconds[:1]) / step_s).astype(int).tolist())
+
+
+def _unsound(site: Site, rounds: list[int], columns: list[Array]) -> Array:
+    """Which samples fail the controller's own test. The columns are those of a `Sample`."""
+    sensors, lines = Sensors(site), [0.0] * len(site.grid.feeders[site.index])
+    accuracy = site.make.accuracy
+    unsound = _stuck(columns[0], accuracy.voltage_noise, accuracy.voltage_rounding)
+    unsound |= _stuck(columns[1], accuracy.current_noise, site.current_rounding)
+    samples = zip(*(column.tolist() for column in columns), strict=True)
+    for at, (volts, share, told, low, high, *ripples) in enumerate(samples):
+        round = max(rounds[at], sensors.round + 1)
+        sensors.sense(Sample(round, volts, share, told, told, lines, low, high, *ripples))
+        unsound[at] |= not sensors.sound
+    return unsound
+
+
+def _near(marked: Array, reach: int) -> Array:
+    """By sample: how many within so many of it are marked."""
+    marks, each = np.flatnonzero(marked), np.arange(len(marked))
+    return marks.searchsorted(each + reach, "right") - marks.searchsorted(each - reach)
 
 
 def _stuck(values: Array, noise: float, rounding: float) -> Array:

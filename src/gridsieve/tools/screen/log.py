@@ -1,5 +1,6 @@
 """A table of logged readings, with a row for each time and node or a column for each signal."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -199,7 +200,11 @@ class Log:
             base = 1000 * island.base_kw[island.nodes.index(node)] / island.volts
         size = base if what in FLAGS else self._unit(at, heading, base)
         per_unit = values * (size / base)
-        found[signal] = Series(rows, seconds[known], per_unit, size * _last_digit(values))
+        digit = _last_digit(values)
+        if not np.ptp(values):  # then only the way it is written shows its digits
+            (cell,) = self._table.texts(at, rows[:1].tolist())
+            digit = min(digit, 10.0 ** -len("".join(re.findall(r"[.,](\d+)\D*$", cell))))
+        found[signal] = Series(rows, seconds[known], per_unit, size * digit)
 
     def _unit_text(self, at: int, heading: Heading) -> str:
         text = (self._table.units.get(at) or heading.unit).strip(" _,/()[]").removeprefix("in ")

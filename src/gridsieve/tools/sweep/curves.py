@@ -24,6 +24,7 @@ def roc(runs: list[Detection]) -> Iterator[Row]:
         np.array([[[run.true_positives], [run.positives]] for run in runs]),
         np.array([[[run.false_positives], [run.negatives]] for run in runs]),
         delays,
+        np.array([[run.standing] for run in runs]),
     )
     for name in sorted({name for run in runs for name in run.scores}):
         yield from _curve(name, [run.score(name) for run in runs])
@@ -62,7 +63,11 @@ def _area(reached: Array) -> Array:
 
 
 def _points(
-    columns: dict[str, Any], positive: Array, negative: Array, delays: list[Array]
+    columns: dict[str, Any],
+    positive: Array,
+    negative: Array,
+    delays: list[Array],
+    standing: Array | int = 0,
 ) -> Iterator[Row]:
     """The counts are by run, then flagged and all, then threshold. Delays are by run and liar."""
     caught = np.array([np.isfinite(own).sum(axis=0) for own in delays])
@@ -71,7 +76,7 @@ def _points(
     estimates = {
         "true_positive_rate": intervals.ratio(positive),
         "false_positive_rate": intervals.ratio(negative),
-        "detected": intervals.proportion(_out_of(caught, liars)),
+        "detected": intervals.proportion(_out_of(caught + standing, liars + standing)),
         "delay_rounds": intervals.ratio(_out_of(waited, caught)),
     }
     for name, ends in estimates.items():

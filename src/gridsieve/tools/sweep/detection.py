@@ -73,11 +73,12 @@ class Detection(Struct):
     true_positives: int = 0  # by the verdicts: suspect, faulty or hijacked
     false_positives: int = 0
     delays: list[int | None] = []  # for each attack, until a first healthy neighbor left it out
+    standing: int = 0  # further attacks, which an earlier one's mark left out with no delay
     scores: dict[str, Score] = {}
     checksum: str | None = None  # of the grid's values, the marks and who was honest, in each round
 
     def score(self, name: str) -> Score:
         """With every liar of the run. One that was never scored is missed at any threshold."""
         own = self.scores.get(name) or Score(ScoreTail([], []), ScoreTail([], []), [])
-        missed = [Climb([], [])] * (len(self.delays) - len(own.liars))
+        missed = [Climb([], [])] * (len(self.delays) + self.standing - len(own.liars))
         return Score(own.positive, own.negative, own.liars + missed)

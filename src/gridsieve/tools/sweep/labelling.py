@@ -192,8 +192,7 @@ def _add_island(
     caught: set[tuple[int, int]] = set()
     for attack, delay in zip(attacks, delays, strict=True):
         if delay == 0 and (attack.node, attack.victim) in caught:  # the earlier mark still stands
-            for own in samples.values():
-                own.liars.pop(attack.name, None)
+            found.standing += 1
             continue
         found.delays.append(delay)
         if delay is not None:
