@@ -21,7 +21,7 @@ from gridsieve.judge import blocks, measured
 from gridsieve.judge.case import Case, case_hits
 from gridsieve.judge.island import LOOK_AHEAD, IslandJudge
 from gridsieve.judge.terms import NEVER, Array
-from gridsieve.records.faults import Fault
+from gridsieve.records.faults import DATAGRAMS, Fault
 from gridsieve.records.observations import Judged
 from gridsieve.records.segment import SegmentKey, to_spans
 from gridsieve.runfolder import tables
@@ -153,7 +153,9 @@ class JudgePass(Pass):
         case = self._known
         moments = [hit.first_lie for hit in case.hits if hit.first_lie is not None]
         hits = [hit for hit in case.hits if hit.event.do not in ("load", "limit")]
-        faults = [fault for fault in case.faults if fault.kind in _SEEN_IN_ROWS]
+        faults = [
+            one for one in case.faults if one.kind in _SEEN_IN_ROWS or one.detail == DATAGRAMS
+        ]
         moments += [at for hit in hits for at in (hit.start, hit.until)]
         moments += [at for fault in faults for at in (fault.start, fault.until)]
         return [*self._found_in, *((at, at) for at in (0, *moments, *self._rows.isolations))]

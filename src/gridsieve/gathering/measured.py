@@ -16,7 +16,7 @@ from gridsieve.gathering.hits import Deliveries, Signals
 from gridsieve.gathering.silences import HEARTBEAT_ROUNDS, Silence
 from gridsieve.gathering.spans import Span, Spans
 from gridsieve.gathering.witness import Witness, as_faults
-from gridsieve.records.faults import Fault
+from gridsieve.records.faults import DATAGRAMS, Fault
 from gridsieve.records.observations import (
     FullSocket,
     NoRig,
@@ -124,7 +124,7 @@ class _Cell:
             found.faults.extend(host.faults([n for n in host.nodes if n in homes], self._ordered))
             found.full_sockets.extend(one for one in host.seen[FullSocket] if one.node in homes)
             found.hangs.extend(one for one in host.hangs() if one.node in homes)
-        found.faults.extend([*self._silences(), *self._deliveries.faults()])
+        found.faults.extend([*self._silences(), *self._black_holes(), *self._deliveries.faults()])
         for island in self._islands:
             self._add_missing_plant(island, found)
         found.faults.extend(self._signals.faults())
@@ -137,6 +137,15 @@ class _Cell:
                     if self._homes[node] is not self._homes[peer]:
                         spans = self._silence(self._homes[node], self._homes[peer]).spans
                         yield from as_faults(spans, self._rounds, node, "silence", peer=peer)
+
+    def _black_holes(self) -> Iterator[Fault]:
+        """Heartbeats are small and have their own port, so they may pass where others do not."""
+        for node, peer, hole in self._gaps.black_holes:
+            known = self._silence(self._homes[node], self._homes[peer]).spans
+            losses = Spans([(hole.first_loss, hole.last_loss + 1)])
+            if losses - known.widened(TIMELY_ROUNDS, TIMELY_ROUNDS):
+                spans = Spans([(hole.start, hole.until)]) - known
+                yield from as_faults(spans, self._rounds, node, "silence", DATAGRAMS, peer)
 
     def _add_missing_plant(self, island: Island, found: Measured) -> None:
         plant, late = self._homes[island.name], list[tuple[int, str]]()

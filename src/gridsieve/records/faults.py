@@ -33,6 +33,8 @@ CAUSES: Final = {
     LATE_START: "started late with its host",
 }
 
+DATAGRAMS: Final = "datagrams"  # the detail of a ``silence`` that the heartbeats do not show
+
 LOSSY_DISKS: Final = ("old", "empty", "damaged")
 
 

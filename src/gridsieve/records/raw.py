@@ -49,6 +49,8 @@ CLAIM_ROW: Final = Struct("<qHHi?32s16s")
 # A datagram on its way: round, the event whose lie it carries, fingerprint, sender and receiver.
 TRACE: Final = Struct("<IiIHH")
 RECEIVED: Final = -1  # in place of an event, in the receiver's trace
+LISTENING: Final = -2  # likewise; its fingerprint is the round since which it has missed nothing
+SENT: Final = -3  # likewise, less the size, in the sender's trace of a datagram to another host
 OLDEST_LIE_ROUNDS: Final = 200  # one that takes this long is not recorded as having arrived
 CLOCK_SKEW_ROUNDS: Final = 5  # by which a receiver's round may be behind its sender's
 _ESTIMATES_START: Final = CLAIM_START + 16

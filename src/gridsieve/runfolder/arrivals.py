@@ -27,8 +27,7 @@ class Arrivals:
             return np.empty(0, _ARRIVAL)
         rounds, due = traces["round"].astype(np.int64), traces["round"] < end
         received = traces["event"] == RECEIVED
-        # The last three fields say which datagram it is.
-        datagrams = np.unique(traces.view("<u8")[1::2], return_inverse=True)[1].astype(np.int64)
+        datagrams = datagram_numbers(traces)
         receipts = np.sort((datagrams << 32 | rounds)[received & due])
         earliest = datagrams << 32 | np.maximum(rounds - CLOCK_SKEW_ROUNDS, 0)
         first = np.append(receipts, -1)[receipts.searchsorted(earliest)]
@@ -38,6 +37,11 @@ class Arrivals:
         self._pending = traces.compress(~arrived & (rounds + kept_rounds >= end))
         who = (traces[name] for name in ("node", "to", "event"))
         return _distinct(np.array([column[arrived] for column in (came, *who, rounds)], np.int64))
+
+
+def datagram_numbers(traces: NDArray[Any]) -> NDArray[np.int64]:
+    """The same for all traces of one datagram, as their last three fields are."""
+    return np.unique(traces.view("<u8")[1::2], return_inverse=True)[1].astype(np.int64)
 
 
 def _distinct(columns: NDArray[np.int64]) -> NDArray[Any]:

@@ -1,6 +1,7 @@
 """Put the raw rows and notes of an island together as the rows of its tables."""
 
 from collections import defaultdict
+from copy import deepcopy
 from itertools import groupby
 from operator import itemgetter
 from typing import Any
@@ -19,12 +20,14 @@ from gridsieve.records.raw import (
     OLDEST_LIE_ROUNDS,
     PEAK_COLUMNS,
     PLANT_COLUMNS,
+    RECEIVED,
     ROW_SIZE,
     plant_size,
 )
 from gridsieve.records.segment import SegmentKey
 from gridsieve.runfolder import series, tables
 from gridsieve.runfolder.arrivals import Arrivals
+from gridsieve.runfolder.blackholes import BlackHoles
 from gridsieve.runfolder.series import Batches, Gaps, Span, batch
 from gridsieve.runfolder.tables import column, numbers, words
 from gridsieve.scenario.model import Island
@@ -44,6 +47,7 @@ class Tabled(msgspec.Struct):
     traced: bool = False
     edges: list[list[list[int]]] = []  # the rounds in which its gaps began and ended
     traces: bytes = b""  # that later ones may yet match
+    black_holes: BlackHoles = msgspec.field(default_factory=BlackHoles)
 
 
 class Bookmark(msgspec.Struct):
@@ -83,6 +87,7 @@ class IslandRows:
         self._records: dict[str, list[tuple[SegmentKey, Records]]] = defaultdict(list)
         self._score_names: dict[str, int] = {}
         self._arrivals = Arrivals(tabled.traces)
+        self._black_holes = deepcopy(tabled.black_holes)
         self.thinned: set[Span] = set()  # rounds to leave out, whatever is left of them
         widths = [1, island.size, island.size, 1] if live else [1]
         self._spans = [
@@ -93,14 +98,16 @@ class IslandRows:
     def tabled(self) -> Tabled:
         """Once all that was taken is."""
         edges = [spans.edges for spans in self._spans]
-        return Tabled(self._end, self.traced, edges, self._arrivals.pending_before(self._end))
+        pending = self._arrivals.pending_before(self._end)
+        return Tabled(self._end, self.traced, edges, pending, deepcopy(self._black_holes))
 
     def bookmark(self, round: int) -> Bookmark:
         """For a round that was taken. It lies earlier, since a lie may be long on its way."""
         first = max(round - OLDEST_LIE_ROUNDS - CLOCK_SKEW_ROUNDS, 0)
         edges = [[[at for at in own if at < first] for own in spans.edges] for spans in self._spans]
         thinned = {one for one in (*self.thinned, *self.gaps(self.taken).thinned) if one[1] > first}
-        return Bookmark(Tabled(first, self.traced, edges), thinned, self.lies, self.isolations)
+        before = Tabled(first, self.traced, edges, black_holes=deepcopy(self._black_holes))
+        return Bookmark(before, thinned, self.lies, self.isolations)
 
     @classmethod
     def at(cls, mark: Bookmark, island: Island, live: bool) -> "IslandRows":
@@ -147,9 +154,11 @@ class IslandRows:
         found = self._take_rows(stop) if stop > self._tabled.until else _NO_ROWS
         self.thinned = {span for span in self.thinned if span[1] > self.taken}
         self.taken, self._end = stop, end
+        traces = self._due("traces", end)
+        self._black_holes.add(traces, end)
         return found | {
             "claims": self._claims(self._due("claims", end)),
-            "arrivals": self._arrived(self._due("traces", end), end),
+            "arrivals": self._arrived(traces.compress(traces["event"] >= RECEIVED), end),
             "scores": self._scores(self._due("scores", end)),
             **self._noted(end),
         }
@@ -184,6 +193,7 @@ class IslandRows:
             {self._island.name: plant[0]},
             thinned,
             end,
+            [(self._names[a], self._names[b], hole) for a, b, hole in self._black_holes.long()],
         )
 
     def _lay_out(self, stop: int) -> Records:

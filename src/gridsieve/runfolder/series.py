@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from gridsieve.records.layouts import CLAIMED, HONEST, SENT
 from gridsieve.records.raw import EQUIPMENT_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
 from gridsieve.runfolder import tables
+from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.scenario.model import Island
 from gridsieve.system import folders
 from gridsieve.system.rounds import NEVER
@@ -82,6 +83,7 @@ class Gaps:
     plant: dict[str, list[Span]] = field(default_factory=dict)  # by island: any missing row
     thinned: list[Span] = field(default_factory=list)  # in these, all else stays as it was before
     end: int = NEVER  # of the rounds that were looked at. A gap that ends there may go on.
+    black_holes: list[tuple[str, str, BlackHole]] = field(default_factory=list)  # to, and from
 
 
 def batch(table: str, *columns: "pa.Array[Any]") -> pa.RecordBatch:

@@ -38,6 +38,7 @@ class Mishaps:
         names = "CUT", "LOSSY", "SLOW_WAY", "SLOW_DISK", "BAD_DISK"
         self._flags = {name: folder / name for name in names}
         self.cut, self.lossy, self.slow_way, self.slow_disk, self.bad_disk = self._flags.values()
+        self.firewall = self._flags["FIREWALL"] = folder / "FIREWALL"
 
     def env(self) -> dict:
         return {name: str(path) for name, path in self._flags.items()} | {

@@ -1,5 +1,6 @@
 /* Preloaded into one host of a test. While the file that a variable names exists:
  *   CUT        no datagram passes to or from another address
+ *   FIREWALL   none does at the port that the file holds
  *   LOSSY      two in five of those are lost
  *   SLOW_WAY   each takes one of the milliseconds that the file lists, in turn
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
@@ -27,8 +28,21 @@ static int is_far(int descriptor, const struct sockaddr_in *far) {
     return near.sin_addr.s_addr != far->sin_addr.s_addr;
 }
 
+static int is_walled_off(int descriptor) {
+    struct sockaddr_in near;
+    socklen_t size = sizeof near;
+    int port = 0;
+    FILE *file = on("FIREWALL") ? fopen(getenv("FIREWALL"), "r") : NULL;
+    if (file == NULL) return 0;
+    int is_known = fscanf(file, "%d", &port) == 1;
+    fclose(file);
+    getsockname(descriptor, (struct sockaddr *)&near, &size);
+    return is_known && ntohs(near.sin_port) == port;
+}
+
 static int lost(int descriptor, const struct sockaddr_in *far) {
-    return is_far(descriptor, far) && (on("CUT") || (on("LOSSY") && rand() % 5 < 2));
+    return is_far(descriptor, far) &&
+           (on("CUT") || is_walled_off(descriptor) || (on("LOSSY") && rand() % 5 < 2));
 }
 
 #define MOST_HELD 256

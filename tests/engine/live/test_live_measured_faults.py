@@ -33,6 +33,7 @@ from gridsieve.records.observations import (
 from gridsieve.records.orders import EventId, Injected
 from gridsieve.records.segment import Host, Start
 from gridsieve.runfolder import tables
+from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.runfolder.series import Gaps
 from gridsieve.scenario.model import Event
 
@@ -428,3 +429,13 @@ def test_a_node_that_is_killed_before_its_hosts_first_round_stays_down():
 def test_a_full_socket_is_reported_and_is_no_fault():
     found = derive(life(1, FullSocket(100, 109, B)), rows={B: [(100, 108)]})
     assert (found.faults, found.full_sockets) == ([], [FullSocket(100, 109, B)])
+
+
+@pytest.mark.parametrize(
+    ("beats", "silences"),
+    [([], [(98, 303)]), ([(100, 300)], [(100, 300)]), ([(98, 200)], [(98, 200), (200, 303)])],
+)
+def test_lost_datagrams_add_the_silence_that_heartbeats_do_not_show(beats, silences):
+    hole = BlackHole(98, 303, lost=205, first_loss=98, last_loss=302)
+    found = derive(life(1, *missed(0, *beats)), black_holes=[(B, A, hole)])
+    assert spans(found, "silence") == silences

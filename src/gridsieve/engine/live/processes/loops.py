@@ -25,6 +25,7 @@ from gridsieve.engine.live.processes import footprint, wires
 from gridsieve.engine.live.processes.affinity import Affinity
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
+from gridsieve.engine.live.processes.departures import Departures
 from gridsieve.engine.live.processes.home import Home
 from gridsieve.engine.live.processes.lockstep import FarControllers
 from gridsieve.engine.live.processes.observer import Observer
@@ -119,6 +120,7 @@ class ControllerLoop:
         self._port = port
         self._land = port.land
         self.send: wires.Send = port.send
+        self.departures: Departures | None = None  # if it has neighbors on other hosts
         self._phase = phase
         self._survey_at: i64 = _FIRST_SURVEY + os.getpid() % _FIRST_SURVEY
         self._lines: i64 = lines
@@ -208,6 +210,8 @@ class ControllerLoop:
             self._command.store()
             behind_s = max(0.0, now - began)
             due = clock.epoch + (float(round) + phase) * period
+            if self.departures is not None:
+                self.departures.note(round, node)
             node.finish(round, max(0.0, now - due) * 1000.0)
             lateness = float(skipped) + behind_s / period
             stays = clock.waits or round < clock.overloaded

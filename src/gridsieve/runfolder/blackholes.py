@@ -1,0 +1,125 @@
+"""Find when the real network lost all of a link's datagrams, or all from some size on.
+
+A datagram is lost if it left for another host, and its receiver listened in vain.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from gridsieve.records.layouts import TRACE
+from gridsieve.records.parcel import Records
+from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, LISTENING, RECEIVED, SENT
+from gridsieve.runfolder.arrivals import datagram_numbers
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
+
+_LOST_ROUNDS = 2 * TIMELY_ROUNDS  # slow code may hold a datagram up at either end
+_SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listens has said so
+
+
+class BlackHole(Struct, frozen=True, array_like=True):
+    """Losses on one direction of a link, among which only smaller datagrams arrived."""
+
+    start: int = 0  # the round after the last arrival before them
+    until: int = NEVER  # the round of the first after them
+    lost: int = 0  # datagrams
+    first_loss: int = NEVER
+    last_loss: int = 0
+    smallest_lost_bytes: int = NEVER
+    largest_arrived_bytes: int = 0
+
+    @property
+    def is_long(self) -> bool:
+        return self.lost > TIMELY_ROUNDS
+
+
+class _Link(Struct, array_like=True):
+    ended: list[BlackHole] = []  # the long ones
+    open: BlackHole | None = None
+    heard_until: int = 0
+
+    def arrive(self, round: int, size: int) -> None:
+        self.heard_until = round + 1
+        if (hole := self.open) is not None:
+            largest = max(hole.largest_arrived_bytes, size)
+            self.open = replace(hole, until=min(hole.until, round), largest_arrived_bytes=largest)
+            if size >= hole.smallest_lost_bytes:
+                self._close()
+
+    def lose(self, round: int, size: int) -> None:
+        if self.open and size <= self.open.largest_arrived_bytes:
+            self._close()
+        hole = self.open or BlackHole(self.heard_until, first_loss=round)
+        smallest = min(hole.smallest_lost_bytes, size)
+        self.open = replace(
+            hole, until=NEVER, lost=hole.lost + 1, last_loss=round, smallest_lost_bytes=smallest
+        )
+
+    def _close(self) -> None:
+        if self.open and self.open.is_long:
+            self.ended.append(self.open)
+        self.open = None
+
+
+class BlackHoles(Struct):
+    """Takes an island's traces a block of rounds at a time. Rounds are those of the sending."""
+
+    taken: int = 0  # rounds
+    recent: bytes = b""  # traces
+    links: dict[int, _Link] = {}  # by receiver << 16 | sender
+
+    def add(self, traces: Records, end: int) -> None:
+        """All traces from before round ``end``. Rounds that it has had are passed over."""
+        if end <= self.taken:
+            return
+        start, self.taken = self.taken, end
+        if not self.recent and not (traces["event"] == LISTENING).any():
+            return
+        new = traces.compress(traces["round"] >= start)
+        traces = np.frombuffer(self.recent + new.tobytes(), TRACE)
+        settled_at = traces["round"].astype(np.int64) + _SETTLED_ROUNDS
+        self.recent = traces.compress(settled_at + _SETTLED_ROUNDS >= end).tobytes()
+        arrived = _arrived(traces)
+        due = (traces["event"] <= SENT) & (settled_at >= start) & (settled_at < end)
+        due &= arrived | _awaited(traces)
+        self._follow(traces.compress(due), arrived[due])
+
+    def long(self) -> Iterator[tuple[int, int, BlackHole]]:
+        """Each after its receiver and its sender."""
+        for key, link in sorted(self.links.items()):
+            for hole in (*link.ended, link.open):
+                if hole and hole.is_long:
+                    yield *divmod(key, 1 << 16), hole
+
+    def _follow(self, sent: Records, arrived: NDArray[np.bool_]) -> None:
+        keys = sent["to"].astype(np.int64) << 16 | sent["node"]
+        order = np.lexsort((sent["round"], keys))
+        fates = np.column_stack((sent["round"], SENT - sent["event"], arrived))[order]
+        distinct, firsts = np.unique(keys[order], return_index=True)
+        for key, own in zip(distinct.tolist(), np.split(fates, firsts)[1:], strict=True):
+            link = self.links.setdefault(key, _Link())
+            is_sound = link.open is None and own[:, 2].all()
+            for round, size, came in (own[-1:] if is_sound else own).tolist():
+                (link.arrive if came else link.lose)(round, size)
+
+
+def _arrived(traces: Records) -> NDArray[Any]:
+    keys = datagram_numbers(traces) << 32 | traces["round"]
+    receipts = np.sort(keys[traces["event"] == RECEIVED])
+    earlier = receipts.searchsorted(keys - _SETTLED_ROUNDS)
+    return np.asarray(earlier < receipts.searchsorted(keys + _SETTLED_ROUNDS, "right"))
+
+
+def _awaited(traces: Records) -> NDArray[Any]:
+    """Whether each one's receiver listened from before it left until it counts as lost."""
+    keys = traces["to"].astype(np.int64) << 32 | traces["round"]
+    marks = np.flatnonzero(traces["event"] == LISTENING)
+    marks = marks[keys[marks].argsort()]
+    following = keys[marks].searchsorted(keys + _LOST_ROUNDS)
+    is_told = following < keys[marks].searchsorted(keys + _SETTLED_ROUNDS, "right")
+    since = np.append(traces["checksum"][marks], NEVER)[following]
+    return np.asarray(is_told & (since + CLOCK_SKEW_ROUNDS <= traces["round"]))
