@@ -252,3 +252,25 @@ def test_a_refusal_leaves_no_file_although_a_guest_has_made_its_folder(tmp_path)
         (out / "host-1").mkdir()
         raise InputError("another run")
     assert [path.name for path in out.iterdir()] == ["host-1"]
+
+
+def kill_long(shell, *words):
+    with start_long(shell, VIRTUAL, *words) as process:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.communicate()
+
+
+def test_a_killed_open_ended_run_had_no_planned_length(shell):
+    with (shell.folder / "small.toml").open("a") as file:
+        file.write('[[event]]\nat = 190_000\ndo = "load"\nisland = "*"\nscale = 1.1\n')
+    kill_long(shell, "--set", "open_ended=true")
+    verdict = json.loads(shell("gather", "o", "--no-report", "--json", expect=3).stdout)
+    assert f"the run stopped after {verdict['rounds_run']} rounds" in verdict["inconclusive"]
+
+
+def test_logs_without_run_json_are_a_run_to_gather(shell):
+    kill_long(shell)
+    (shell.folder / "o" / "run.json").unlink()
+    assert "To finish its folder: gridsieve gather" in shell("verify", "o", expect=3).stdout
+    verdict = json.loads(shell("gather", "o", "--no-report", "--json", expect=3).stdout)
+    assert_judged_as_far_as_it_went(shell.folder / "o", verdict)

@@ -321,6 +321,7 @@ class History:
             cpu_seconds=math.fsum(own.cpu_seconds for own in lives),
             interrupted=not self._failures and (short or ends == {None}),
             asked_to_stop=asked,
+            open_ended=scenario.open_ended,
             complete=complete,
             segments=[] if complete else self.segments,
             failures=list(dict.fromkeys(self._failures)),

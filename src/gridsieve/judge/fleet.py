@@ -90,7 +90,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     Missing or damaged records make the verdict inconclusive; only a folder that holds no run
     at all, or a wrong ``outside`` file, is an ``InputError``.
     """
-    if not any(
+    if not manifest.can_be_gathered(folder) and not any(
         (folder / name).exists() for name in ("run.json", "rounds.parquet", "events.parquet")
     ):
         cause = "it holds no run.json and no records" if folder.exists() else "no such folder"
@@ -131,9 +131,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         turnout.add(outcome.turnout)
     errors = [failure.strip().partition("\n")[0] for failure in run.failures]
     stopped = run.interrupted or run.rounds_run < scenario.rounds
-    planned = f" of {scenario.rounds}" * (
-        run.rounds_run < scenario.rounds and not scenario.open_ended
-    )
+    has_length = not (run.open_ended or scenario.open_ended)
+    planned = f" of {scenario.rounds}" if has_length and run.rounds_run < scenario.rounds else ""
     how_far = f"after {run.rounds_run}{planned} rounds"
     problems = [*map(str, damage), *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (outcomes or not damage):

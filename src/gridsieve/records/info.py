@@ -76,6 +76,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     rounds_run: int = 0
     island_rounds: dict[str, int] = {}  # of the islands that were stopped sooner than others
     cpu_seconds: float = 0.0
+    open_ended: bool = False  # then the rounds of the folder's scenario were never planned
     interrupted: bool = True
     asked_to_stop: bool = False  # it was open-ended, or was stopped from its page
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
