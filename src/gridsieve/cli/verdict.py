@@ -21,6 +21,8 @@ LISTED = 8  # of a list that may be long; summary.json has all of it
 def pace(engine: str, slowdown: float | None) -> str:
     if engine == "virtual":
         return "on a simulated clock"
+    if slowdown is None:
+        return "at an unknown pace"
     if slowdown == 1:
         return "live in real time"
     return f"live at slowdown {slowdown:g} (a round lasts {slowdown:g} times its nominal length)"
