@@ -9,4 +9,5 @@ A model that tested 0.4.0 from outside found this. A share swung by 0.9 for good
 **Test.** The row `cycles` of `tests/judge/test_flaws_beside_nuisances.py`.
 
 I first thought of a ceiling that may only fall until the next event. That would fail a sound controller on the second evening of a slow profile.
-A relay still counts as a moving load, whoever caused the sag that opened it.
+A relay that the controller's own sag opens again and again is treated alike (the row `trips a relay`). Its moves count in full if the bus would sag even at nominal mean voltage, or the controllers were in no state to hold that.
+On a user's plant that row breaks `agreement` only by its shares. The mean voltage's tolerance is still widened there, probably by the capacitors' current after each step.

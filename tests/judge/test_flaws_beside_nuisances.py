@@ -41,6 +41,8 @@ CUT, FULL = event(240, "cut", "i/3"), event(240, "disk", "i/1", fault="full")
 SINE = event(250, "false_data", "i/0", channel="sensor", voltage=0.04, shape="sine")
 BURSTS = event(250, "sensor", "i/0", sensor="current", fault="dead", period=50, duty=0.9)
 SLOW = event(0, "link", "i/0", delay_ms=60)
+STEP = event(280, "load", "i/5", scale=1.1)  # its stir lasts until a relay's has begun
+RELAY = {"shed_below": 0.98, "shed_after_ms": 10, "reconnect_after_ms": 50}
 SPIKED = {"network": {"spike_rate": 0.004, "spike_ms": 150, "spike_rounds": 100}}
 SENSOR, FORGER = "rounds until a sensor is faulty", "rounds until a forger is left out"
 TRUST, STALE = "rounds until trusted again", "rounds until stale"
@@ -66,6 +68,7 @@ FLAWS = {
     "latches": (flaws.Unforgiving, during(sensor("current", 0.3, until=300)), TRUST),
     "latches on a line": (flaws.Unforgiving, during(sensor("line", 0.3, until=300)), TRUST),
     "hunts": (flaws.Hunting, World(), "mean voltage off"),
+    "trips a relay": (flaws.Hunting, during(STEP, buses={2: RELAY}), "true shares apart"),
     "cycles": (flaws.Recoiling, World(buses={1: {"capacity_kwh": 0.03}}), "true shares apart"),
 }
 NUISANCES = {
@@ -81,7 +84,11 @@ NUISANCES = {
 }
 # `agreement` is promised only in a quiet island, and that plant obeys no limit.
 NEVER_QUIET = "cuts", "pauses", "restarts", "spikes"
-UNTESTABLE = {"hunts": NEVER_QUIET, "cycles": (*NEVER_QUIET, "a user's plant")}
+UNTESTABLE = {
+    "trips a relay": NEVER_QUIET,
+    "hunts": NEVER_QUIET,
+    "cycles": (*NEVER_QUIET, "a user's plant"),
+}
 
 
 def cells(open_bugs):

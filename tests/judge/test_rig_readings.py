@@ -8,6 +8,7 @@ import pytest
 from judge_rigs import broken, event, record
 
 from gridsieve import scenario
+from gridsieve.control.screened import Screened
 from gridsieve.scenario.model import Expect, Register
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "firmware" / "rig.toml"
@@ -108,6 +109,25 @@ def test_noise_hides_no_wrong_shares(tmp_path, period):
     plant["setpoint"] += voltage + 0.05 * share
     run.write("plant", plant)
     assert broken(run.judge()) == {("agreement", "true shares apart")}
+
+
+class Unsteady(Screened):
+    """One node's setpoint swings by 1% from round 450 on."""
+
+    def steer(self, own, message):
+        swings = self.site.index == 0 and own.round >= 450
+        return super().steer(own, message) + (0.003 * np.cos(0.3 * own.round) if swings else 0)
+
+
+@pytest.mark.parametrize("late", [0, 5, 30])
+def test_a_swing_is_no_stir_though_the_rig_shows_its_setpoints_late(tmp_path, late):
+    run = as_rig(tmp_path, control={"policy": Unsteady})
+    plant = run.read("plant")
+    shown = plant.groupby("node", observed=True).setpoint.shift(late)
+    run.write("plant", plant.assign(setpoint=shown.fillna(plant.setpoint)))
+    verdict = run.judge()
+    assert ("agreement", "true shares apart") in broken(verdict)
+    assert verdict.judged["agreement"] > 0.7
 
 
 def test_loads_beyond_the_ratings_are_the_cause_though_none_was_stated(tmp_path):

@@ -3,8 +3,10 @@
 import numpy as np
 
 from gridsieve.judge import windows
-from gridsieve.judge.terms import QUIET, Array
+from gridsieve.judge.grid import StatedGrid
+from gridsieve.judge.terms import NEAR_LIMIT, QUIET, Array
 from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.model import Island
 
 
 def equipped(stated: Conditions, equipment: dict[str, Array]) -> Conditions:
@@ -17,13 +19,29 @@ def equipped(stated: Conditions, equipment: dict[str, Array]) -> Conditions:
     return stated._replace(**found)
 
 
-def forced_moves(limits: Array, disturbed: Array) -> Array:
-    """How far each limit moved in each round, but for what the controllers did to it.
+def columns(grid: StatedGrid, island: Island) -> Array:
+    """Those of ``stirred_kw`` that equipment can move."""
+    limited = [f"{island.name}/{bus.name}" for bus in island.buses if bus.capacity_kwh or bus.mppt]
+    return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
 
-    A battery's limits follow its charge. Left alone, it runs empty or full once. So unless the
-    scenario has ``disturbed`` the island, a limit moves only as it leaves its recent range.
+
+def must_shed(grid: StatedGrid, voltage: Array, able: Array) -> Array:
+    """The rounds in which a relay sees a sag that is not of the controllers' making.
+
+    If they are ``able`` to hold the mean voltage, that is one which would be left even then.
     """
-    before = np.vstack([limits[:1], limits[:-1]])
+    mean = voltage[:, : grid.is_converter.sum()].mean(axis=1, keepdims=True)
+    at_best = voltage + able[:, None] * (1 - mean)
+    return np.asarray((at_best < grid.shed_below + NEAR_LIMIT).any(axis=1))
+
+
+def forced_moves(values: Array, disturbed: Array) -> Array:
+    """How far each load or limit moved in each round, but for what the controllers did to it.
+
+    Left alone, a battery runs empty or full once, and a relay rests. So unless the scenario has
+    ``disturbed`` the island, a value moves only as far as it leaves its recent range.
+    """
+    before = np.vstack([values[:1], values[:-1]])
     low, high = (windows.trailing(end, before, QUIET) for end in (np.minimum, np.maximum))
-    result: Array = limits - np.where(disturbed[:, None], before, limits.clip(low, high))
+    result: Array = values - np.where(disturbed[:, None], before, values.clip(low, high))
     return result

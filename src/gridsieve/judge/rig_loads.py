@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ import numpy as np
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
 from gridsieve.judge.readings import blur, steadied
-from gridsieve.judge.terms import SIGMAS, Array
+from gridsieve.judge.terms import PHYSICS, SIGMAS, Array
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Scenario
 
@@ -21,7 +21,8 @@ _LAGS = 3  # until a converter has all but reached its setpoint
 class Readings(NamedTuple):
     voltage: Array  # by round and bus
     share: Array  # by round and node, as are the rest
-    setpoint: Array
+    setpoint: Array  # as the plant shows it
+    commanded: Array  # as the controller gave it
     asked_share: Array
 
 
@@ -53,6 +54,7 @@ class RigLoads(Loads):
         self, settings: Scenario, grid: StatedGrid, stated: Conditions, read: Readings
     ) -> None:
         self._settings, self._grid, self._read = settings, grid, read
+        self._timeout_s = settings.rig.timeout_s if settings.rig else 0.0
         self._lines = grid.laplacian(stated.line_closed[0])
         self._rating = np.eye(len(grid.rating_kw), len(self._lines)) * grid.rating_kw[:, None]
         at = steadied(read.voltage, grid.voltage_noise).clip(LOWEST_VOLTAGE)
@@ -102,18 +104,26 @@ class RigLoads(Loads):
         """
         settings, read, sheet = self._settings, self._read, self._grid.sheet
         way = 1 + math.ceil(_LAGS * sheet.lag_ms.max() / settings.round_ms)
+        # A rig may follow a setpoint for up to its timeout before it shows it.
+        unshown = max(way, min(math.ceil(1000 * self._timeout_s / settings.round_ms), PHYSICS))
+        commanded = windows.previous(read.commanded, np.nan)
+        commanded = np.where(np.isnan(commanded), read.setpoint, commanded)
         for limited in np.unique(self._limited, axis=0):
             free = np.flatnonzero(~limited)
             droop = sheet.droop[free]
             sources, fixed = self._rating[free] / droop[:, None], self._rating[limited]
             impedance = np.linalg.pinv(self._lines + np.diag(sources.sum(axis=0)))[:, free]
-            setpoint = read.setpoint[:, free]
-            fed_kw = setpoint @ sources + read.share[:, limited] @ fixed - self._stated_kw
-            given = (setpoint - fed_kw @ impedance) / droop
-            given[self._limited[:, free].any(axis=1)] = np.nan
+            setpoints = np.array([read.setpoint, commanded])[:, :, free]
+            fed_kw = setpoints @ sources + read.share[:, limited] @ fixed - self._stated_kw
+            given = (setpoints - fed_kw @ impedance) / droop
+            given[:, self._limited[:, free].any(axis=1)] = np.nan
             # A converter may be anywhere on its way between the setpoints of the last rounds.
+            most, least = (
+                end(*map(partial(windows.trailing, end), given, (way, unshown)))
+                for end in (np.maximum, np.minimum)
+            )
             yield _Sign(
-                read.share[:, free] - windows.trailing(np.maximum, given, way),
-                read.share[:, free] - windows.trailing(np.minimum, given, way),
+                read.share[:, free] - most,
+                read.share[:, free] - least,
                 self._unsure_share[free] + self._unsure_share[limited] @ fixed @ impedance / droop,
             )
