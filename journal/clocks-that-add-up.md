@@ -23,3 +23,17 @@ A quarter of those seeds had `--wide`, two thirds `--channels` and two fifths `-
 `tests/judge/test_flaws_beside_nuisances.py` runs 21 flaws alone and beside eight nuisances, in 180 cells. Each cell also runs the stock controller, and compares the running judge with `verify`.
 The judge of 0.4.0 failed 92 cells of the table's first version. Two fail now, and are expected failures: a flaw that drives its own converter to a limit, and a true miss of the stock controller.
 The table has no budget of disk, and not every clause has a row.
+
+## The second opinion
+
+`tests/outside` shared the judge's mistakes on forgeries and on trust, and objected to any battery or dynamics. It now reads `equipment`, `peaks` and each node's data sheet.
+I compared the two on fuzzed scenarios with `--hardware --channels` and at most 12 nodes, from the seed 0 on.
+
+| policy | runs | that differ | why |
+|---|---|---|---|
+| `screened` | 296 | 0 | |
+| `trim` | 64 | 0 | |
+| `threshold` | 64 | 1 | A false isolation came back after a lost disk. The checker laid it to a `spoof` that never lied. |
+| `observer` | 64 | 3 | One run had more incidents than the verdict lists. In one the judge rightly found that news of an isolation was ignored, long after the only span that the checker looks at. In one [the judge was wrong](bugs/a-restart-passed-for-trust.md). |
+
+The checker still counts every move of a battery's limit as a stir, so it is the more lenient there.

@@ -36,6 +36,22 @@ def deadline(isle: Island, i: int, j: int, start: int, ticks, allowed, rounds) -
         yield f"{isle.nodes[i]} of {isle.nodes[j]} from round {start}, {took}"
 
 
+def delivered(isle: Island, hijack: dict, i: int) -> tuple[np.ndarray, np.ndarray]:
+    """When each lie that reached node i was sent, and when it came."""
+    if not (isle.folder.path / "arrivals.parquet").exists():
+        told = isle.claims(hijack).filter(pc.field("to") == isle.nodes[i])["round"].to_numpy()
+        return tuple(np.array([*arrivals(isle, hijack, i, np.sort(told))], int).reshape(-1, 2).T)
+    rows = isle.claims(hijack, "arrivals").filter(pc.field("to") == isle.nodes[i])
+    return rows["sent"].to_numpy(), rows["round"].to_numpy()
+
+
+def hears(isle: Island, i: int, j: int) -> np.ndarray:
+    """The same as `binds`, but after a gap a message has to get through first."""
+    connects, rounds = isle.connects[:, i, j], np.arange(isle.rounds)
+    gap = np.maximum.accumulate(np.where(connects, -1, rounds))
+    return binds(isle, i, j) & (rounds - gap > isle.flight[:, j, i].clip(max=10))
+
+
 def arrivals(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> Iterator[tuple[int, int]]:
     """For each life of node i: the round of a lie, and that by which it has surely read one.
 
@@ -45,8 +61,7 @@ def arrivals(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> Iterator[t
     j, start, live = hijack["i"], hijack["first_lie"], not isle.folder.virtual
     bound = binds(isle, i, j)
     if (isle.folder.path / "arrivals.parquet").exists():
-        rows = isle.claims(hijack, "arrivals").filter(pc.field("to") == isle.nodes[i])
-        left, came = rows["sent"].to_numpy(), rows["round"].to_numpy()
+        left, came = delivered(isle, hijack, i)
         for first_round, stop in spans(bound):
             told = sent[(sent >= first_round) & (sent < stop)]
             read = came[(left >= first_round) & (came + 10 * live < stop)]
@@ -85,9 +100,9 @@ def plain_liar_caught(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> I
 
 
 def forger_caught(isle: Island, hijack: dict, i: int, claims) -> Iterator[str]:
-    """It must be far off for 50 rounds on end, or for as long as it lasts."""
+    """In each life, node i owes a mark from the first forgery that is far off."""
     j, start, spec = hijack["i"], hijack["first_lie"], hijack["spec"]
-    when = slice(start, min(start + 51, hijack["until"] or isle.rounds + 51))
+    end = min(hijack["until"] or isle.rounds, next_of(isle, j, start, "reinstate"))
     off = np.zeros(isle.rounds, bool)
     for name in FAR.keys() & spec.keys():
         reported = isle.column[f"est_{name}"][:, j]
@@ -96,11 +111,23 @@ def forger_caught(isle: Island, hijack: dict, i: int, claims) -> Iterator[str]:
             own[claims["round"].to_numpy()] = claims[f"honest_{name}"].to_numpy()
         own = np.where(np.isnan(reported), isle.column[name][:, j], own)
         off |= abs(spec[name] - own) > FAR[name]
-    if when.stop <= isle.rounds and (off & binds(isle, i, j))[when].all():
-        for since, read in arrivals(isle, hijack, i, claims["round"].to_numpy()):
-            if since == start:
-                due = max(50, read - start + 10 * (not isle.folder.virtual))
-                yield from deadline(isle, i, j, start, binds(isle, i, j), LEFT_OUT, due)
+    rounds, bound = np.arange(isle.rounds), binds(isle, i, j)
+    sent, came = delivered(isle, hijack, i)
+    born = start
+    while born < end:
+        stop = next_of(isle, i, born, *AFRESH)
+        seen = bound & (rounds >= born) & (rounds < min(stop, end))
+        read = [
+            b for a, b in zip(sent, came, strict=True) if off[a] and seen[a] and bound[a:b].all()
+        ]
+        if read:
+            ticks = bound if 2 * seen.sum() > end - start else seen
+            since = (off & seen).argmax()
+            due = max(50, ticks[since : min(read)].sum() + 1 + 10 * (not isle.folder.virtual))
+            yield from deadline(isle, i, j, since, ticks, LEFT_OUT, due)
+            if (off & seen & (isle.holds[:, i, j] == TRUSTED)).sum() > due:
+                yield f"{isle.nodes[i]} trusts {isle.nodes[j]} for over {due} rounds of it"
+        born = stop
 
 
 def liar_caught(isle: Island, hijack: dict) -> Iterator[str]:
@@ -119,38 +146,39 @@ def liar_caught(isle: Island, hijack: dict) -> Iterator[str]:
 
 def looks_idle(isle: Island, j: int) -> np.ndarray | bool:
     """Whether a healthy ammeter could read 0 for good, beside this voltmeter and setpoint."""
-    sheet, droop = isle.scenario["sensors"], isle.grid.spec["droop"]
-    half = isle.grid.steps(sheet)[1][j] / 2
-    share = isle.column["share"][:, j]
+    sheet = {key: values[j] for key, values in isle.grid.sheet.items()}
+    half, droop, share = sheet["current_step"] / 2, sheet["droop"], isle.column["share"][:, j]
     error = window(isle.column["sensed_voltage"][:, j] - isle.column["voltage"][:, j], 49).mean()
     hidden = sheet["voltage_error"] + 6 * sheet["voltage_noise"] / 50**0.5
     shown = abs(share - error[0].to_numpy() / droop) - hidden / droop
     return (sheet["current_noise"] <= half) & (np.minimum(abs(share), shown) <= half)
 
 
-def sensor_caught(isle: Island, fault: dict) -> Iterator[str]:
-    j, start, end, spec = fault["i"], fault["round"], fault["until"], fault["spec"]
-    name = {"voltage": "voltage", "current": "share"}.get(spec["sensor"])
-    if name is None:
-        return
-    far = FAR[name] + 3 * isle.scenario["converters"]["droop_error"] * (name == "share")
-    off = abs(isle.column[f"sensed_{name}"] - isle.column[name])[:, j] > far
-    if fault["kind"] == "dead":
-        off |= np.logical_not(name == "share" and looks_idle(isle, j))
-    if fault["kind"] in ("bias", "noise") and abs(spec["size"]) > far:
-        off |= isle.breaks[:, j] == 1
+def sensor_caught(isle: Island, j: int, sensor: str) -> Iterator[str]:
+    """The rounds in which it is far off add up, over any gaps of up to 50 in its faults."""
+    name = "voltage" if sensor == "voltage" else "share"
+    far = FAR[name] + 3 * isle.grid.sheet["droop_error"][j] * (name == "share")
+    error = abs(isle.column[f"sensed_{name}"] - isle.column[name])[:, j]
+    broken, off = np.zeros((2, isle.rounds), bool)
+    for fault in isle.of("sensor"):
+        if (fault["i"], fault["spec"]["sensor"]) == (j, sensor):
+            when, wrong = slice(fault["round"], fault["until"]), error > far
+            if fault["kind"] == "dead":
+                wrong |= np.logical_not(name == "share" and looks_idle(isle, j))
+            if fault["kind"] in ("bias", "noise") and abs(fault["spec"]["size"]) > far:
+                wrong |= isle.breaks[:, j] == 1
+            broken[when] = True
+            off[when] |= wrong[when]
     counts = ~np.any(isle.grid.at_limit(isle.column["share"]), axis=0)[:, j]
     counts |= not isle.grid.converts[j]  # a meter has no limit to be at
-    for a, b in spans((off & isle.honest[:, j])[start:end]):
-        for i in isle.neighbors(j):
-            bound = binds(isle, i, j)
-            # After a gap a message has to get through first.
-            flight = (isle.flight[:, j, i] * bound)[start:end].max()
-            gaps = lately(~bound[start + a :], int(flight))
-            ticks = counts & (np.arange(isle.rounds) < start + b)
-            ticks[start + a :] &= ~gaps
-            late = deadline(isle, i, j, start + a, ticks, [FAULTY, HIJACKED], 50)
-            yield from (f"{fault['kind']} {name} sensor not faulty: {text}" for text in late)
+    off &= isle.honest[:, j]
+    for a, b in spans(lately(broken & isle.honest[:, j], 50)):
+        for i in isle.neighbors(j) if off[a:b].any() else ():
+            ticks = counts & off & hears(isle, i, j) & (np.arange(isle.rounds) < b)
+            for begins, ends in spans(off[a:b]):  # each long spell is due by itself as well
+                own = ticks & ((np.arange(isle.rounds) < a + ends) | (begins == off[a:b].argmax()))
+                late = deadline(isle, i, j, a + begins, own, [FAULTY, HIJACKED], 50)
+                yield from (f"{name} sensor not faulty: {text}" for text in late)
 
 
 def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
@@ -183,20 +211,20 @@ def caught(isle: Island) -> Iterator[str]:
             proven[event["round"] :, event["i"]] = False
             continue
         options = set(event["spec"].get("options", {}))
-        harmless = event["kind"] in DRIVES or (event["kind"] == "spoof" and options <= {"flip"})
+        harmless = event["kind"] == "drive" or (event["kind"] == "spoof" and options <= {"flip"})
         proven[event["round"] :, event["i"]] |= not harmless
         if event["first_lie"] is not None and event["first_lie"] < isle.rounds:
             yield from liar_caught(isle, event)
     isolates = np.diff(isle.holds == HIJACKED, axis=0, prepend=False) & (isle.holds == HIJACKED)
     wrong = isolates & isle.honest[:, :, None] & (~isle.honest & ~proven)[:, None]
     yield from first(isle, wrong, "hijacked for its readings alone")
-    for event in isle.of("sensor"):
-        yield from sensor_caught(isle, event)
+    for j, sensor in sorted({(one["i"], one["spec"]["sensor"]) for one in isle.of("sensor")}):
+        yield from sensor_caught(isle, j, sensor) if sensor != "line" else ()
     for j in range(len(isle.nodes)):
         yield from island_leaves_out(isle, j)
         for start, stop in spans(isle.healthy[:, j]):
             for i in isle.neighbors(j) if start else ():
-                for a, b in spans(binds(isle, i, j)[start:stop]):  # this clock starts afresh
-                    ticks = np.arange(isle.rounds) < start + b
-                    late = deadline(isle, i, j, start + a, ticks, [TRUSTED], SETTLE)
+                ticks = hears(isle, i, j) & (np.arange(isle.rounds) < stop)
+                for since, _ in spans(binds(isle, i, j)[start:stop]):
+                    late = deadline(isle, i, j, start + since, ticks, [TRUSTED], SETTLE)
                     yield from (f"not trusted again: {text}" for text in late)

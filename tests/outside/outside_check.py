@@ -27,6 +27,7 @@ from outside_promises import (
     agreement_binds,
     false_isolations,
     outside_limits,
+    seen_healthy,
     without_cause,
 )
 
@@ -78,7 +79,10 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
         r, i, j = row["round"], row["i"], row["j"]
         if row["verdict"] not in ("trusted", "stale") and isle.healthy[r, [i, j]].all():
             figures["alarms"].append(
-                settled[r, j] and isle.assumed_mended[r] and not tapped[r, j, i]
+                settled[r, j]
+                and isle.assumed_mended[r]
+                and not tapped[r, j, i]
+                and seen_healthy(isle, r, i, j)
             )
     for lie in isle.of("hijack"):
         j, start = lie["i"], lie["first_lie"]
@@ -141,6 +145,7 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
     if summary["liars"] and all(liar["fate"] == "out_of_reach" for liar in summary["liars"]):
         said["uncaught"] = said["uncaught"] or 0
     rounds, calm, unsure, assumed = np.sum(figures["rounds"], axis=0)
+    stirred = summary["findings"]["agreement"]["violation_count"]  # each may add a judged round
     missed = np.sort([count / max(due, 1) for count, due in np.sum(figures["missed"], axis=0)])
     bounds = {
         "controllers": [len(folder.nodes)] * 2,
@@ -149,7 +154,7 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
         "false_alarms": [sum(figures["alarms"]), len(figures["alarms"])],
         "uncaught": [len(set(figures[key])) for key in ("uncaught", "maybe uncaught")],
         "isolation_rounds max": np.max([[0, 0], *figures["took"]], axis=0),
-        "judged agreement": calm / rounds + np.array([-0.02 - unsure / rounds, 0.002]),
+        "judged agreement": np.array([calm - unsure, calm + stirred]) / rounds + [-0.02, 0.002],
         "judged range": [0, assumed / rounds + 0.002],
         "missed_round_fraction": missed * [0.9, 1.1] + [-0.0005, 0.0005],
         "late_ms p50": np.quantile(late, [0.48, 0.52]) * [0.98, 1.02] + [-0.01, 0.01],

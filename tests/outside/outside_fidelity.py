@@ -44,18 +44,19 @@ def circuit(isle: Island) -> Iterator[str]:
     grid, share = isle.grid, isle.column["share"]
     gap = abs(share @ grid.rating - grid.drawn(isle.voltage).sum(axis=1)) / grid.rating.sum()
     usual = ((isle.voltage > 0.7) & (isle.voltage < 1.3)).all(axis=1)
-    yield from first(isle, usual & (gap > 2 * STEP), "the currents do not add up", gap)
-    beyond = np.maximum(grid.floor - share, share - grid.ceiling)
+    steady = not grid.spec.get("dynamics")  # else capacitors and loops have their say
+    yield from first(isle, steady & usual & (gap > 2 * STEP), "the currents do not add up", gap)
+    beyond = (np.maximum(grid.floor - share, share - grid.ceiling) - grid.trails) * ~grid.tracks
     yield from first(isle, beyond > STEP, "a converter is beyond its own limit", beyond)
-    droop, sheet = grid.spec["droop"], isle.scenario["converters"]
-    settles = max(20, int(12 * sheet["lag_ms"] / isle.scenario["round_ms"]))
+    droop, sheet = grid.sheet["droop"], grid.sheet
+    settles = max(20, int(12 * sheet["lag_ms"].max() / isle.scenario["round_ms"]))
     followed = window(np.clip(isle.column["followed"], 0, 2), settles)
     reference = isle.column["voltage"] + droop * share
     off = np.maximum(followed.min() - reference, reference - followed.max()).to_numpy()
     off = off - droop * sheet["droop_error"] * abs(share)
     limited = np.any(grid.at_limit(share), axis=0)
     known = ~lately(np.isnan(share), settles)
-    yield from first(isle, known & ~limited & (off > 1e-4), "off the droop line", off)
+    yield from first(isle, steady & known & ~limited & (off > 1e-4), "off the droop line", off)
     asked = ~np.isnan(isle.column["asked_share"]) & isle.honest & isle.running & known
     yield from first(isle, asked & ~lately(limited, 20), "asked_share away from a limit")
 
@@ -70,12 +71,11 @@ def false_data(isle: Island, event: dict, key: str, true: np.ndarray) -> np.ndar
 
 def sensors(isle: Island) -> Iterator[str]:
     """A sound sensor keeps to its data sheet, and a broken one is as its event says."""
-    sheet = isle.scenario["sensors"]
-    steps = dict(zip(("voltage", "share"), isle.grid.steps(sheet), strict=True))
+    sheet = isle.grid.sheet
     for name, sensor in (("voltage", "voltage"), ("share", "current")):
         truth, sensed = isle.column[name], isle.column[f"sensed_{name}"]
         slack = sheet[f"{sensor}_error"] * abs(truth) + 4 * sheet[f"{sensor}_noise"] + 1.1 * STEP
-        slack += steps[name] / 2
+        slack += sheet[f"{sensor}_step"] / 2
         off = isle.sound & (abs(sensed - truth) > slack)
         yield from first(isle, off, f"a sound {sensor} sensor is out of bounds")
         for event in isle.of("sensor"):
@@ -131,7 +131,7 @@ def actuators(isle: Island) -> Iterator[str]:
             at = np.s_[event["round"] : event["until"], event["i"]]
             asked, share = isle.column["setpoint"][at], isle.column["sensed_share"][at]
             given = asked + false_data(isle, event, "voltage", asked)
-            given += isle.grid.spec["droop"] * false_data(isle, event, "share", share)
+            given += isle.grid.sheet["droop"][event["i"]] * false_data(isle, event, "share", share)
             if (abs(isle.column["followed"][at][1:] - given[:-1].clip(0, 2)) > 2 * STEP).any():
                 yield f"the actuator of {event['node']} is not as event {event['event']} says"
 

@@ -298,7 +298,13 @@ class Island:
                     self.edges |= {fault["round"], fault["until"]}
         self.unspiked = good & good.transpose(0, 2, 1)
         self.connects = self.unspiked & spared & spared.transpose(0, 2, 1)
-        timely = (self.delay <= 10) | ~self.honest[:, :, None]  # a liar can date its messages
+        oldest = 9 if self.folder.virtual else 10  # a delay, to which reading may add a round
+        timely = self.delay <= oldest
+        for fault in self.faults if oldest < spike <= 200 else ():
+            if fault["kind"] == "long_spike":  # it ends when its last message is due
+                last = (fault["until"] or self.rounds) - int(np.ceil(spike)) - 5
+                timely[fault["round"] : max(last, 0), fault["i"], fault["j"]] = False
+        timely |= ~self.honest[:, :, None]  # a liar can date its messages
         self.audible = self.linked & self.alive[:, :, None] & (loss < 1) & timely
 
     def _find_pieces(self) -> None:
@@ -330,6 +336,18 @@ class Island:
         self.assumed_for_range = ~crowded.any(axis=1) & (self.robust | mostly_healthy)
         self.majority = 2 * self.size > len(self.nodes)
         self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
+
+    def extremes(self, what: str) -> np.ndarray:
+        """The least and the greatest voltage or share within each round, by round and bus."""
+        ends = np.array([self.voltage if what == "voltage" else self.column["share"]] * 2)
+        if self.grid.spec.get("dynamics"):
+            names = self.buses[: ends.shape[2]]
+            wanted = pc.field("bus").isin(names) & (pc.field("round") < self.rounds)
+            peaks = ds.dataset(self.folder.path / "peaks.parquet").to_table(filter=wanted)
+            where = peaks["round"].to_numpy(), places(peaks["bus"], names)
+            for end, extreme, values in zip(("min", "max"), (np.fmin, np.fmax), ends, strict=True):
+                values[where] = extreme(values[where], peaks[f"{what}_{end}"].to_numpy())
+        return ends
 
     def claims(self, hijack: dict, table: str = "claims") -> pa.Table:
         wanted = (pc.field("event") == hijack["event"]) & (pc.field("node") == hijack["node"])

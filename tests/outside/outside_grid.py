@@ -1,4 +1,4 @@
-"""An island's loads, limits and lines by round, worked out from the scenario alone."""
+"""An island's loads, limits and lines by round, from the scenario and its `equipment` table."""
 
 from functools import cached_property
 
@@ -97,6 +97,34 @@ class Grid:
         limits = [low[:, :n], high[:, :n]] / np.where(self.converts, self.rating, 1)
         floor, self.ceiling = np.clip(limits, -1.5, 1.5) * (self.converts & ~self.tripped)
         self.floor = np.minimum(floor, self.ceiling)
+        self.tracks = stated("mppt", False)[:n] > 0
+        if (folder.path / "equipment.parquet").exists():
+            self._equip(pq.read_table(folder.path / "equipment.parquet").to_pandas())
+
+        usual = folder.scenario["sensors"] | folder.scenario["converters"]
+        usual = {"resolution_v": 0, "resolution_a": 0, "current_loop_hz": 1000} | usual
+        usual["droop"] = spec["droop"]
+        own = [meters.get(name) or by_name[name] for name in names[:n]]
+        self.sheet = sheet = {  # by node
+            key: np.array([node.get(key, value) for node in own]) for key, value in usual.items()
+        }
+        sheet["voltage_step"] = sheet["resolution_v"] / spec["volts"]
+        rating = np.where(self.converts, self.rating, self.rating.max())
+        sheet["current_step"] = sheet["resolution_a"] * kv / rating
+        # A current loop comes only so near to a limit within one round.
+        left = np.exp(-2 * np.pi * sheet["current_loop_hz"] * folder.scenario["round_ms"] / 1000)
+        self.trails = 3 * left * spec.get("dynamics", False)
+
+    def _equip(self, rows: pd.DataFrame) -> None:
+        """Batteries, MPPT and relays go by the plant's state, so only the run can tell of them."""
+        rows = rows[rows["bus"].isin(self.place) & (rows["round"] < self.rounds)]
+        cells = np.array([rows["round"], rows["bus"].astype(str).map(self.place)], int)
+        limited = rows["max_share"].notna().to_numpy()
+        self.floor[*cells[:, limited]] = rows["min_share"][limited]
+        self.ceiling[*cells[:, limited]] = rows["max_share"][limited]
+        shed = np.s_[:, *cells[:, rows["shed"] > 0]]
+        self.parts[shed] = self.parts[shed].clip(max=0)
+        self.load = self.parts.sum(axis=0)
 
     def _follow(self, folder, series: dict) -> tuple[np.ndarray, np.ndarray]:
         """By round: when the series' present value began, and that value."""
@@ -107,12 +135,6 @@ class Grid:
         new = np.r_[True, values[1:] != values[:-1]]
         row = np.searchsorted(at[new], np.arange(self.rounds), "right") - 1
         return at[new][row], values[new][row]
-
-    def steps(self, sheet: dict) -> tuple[float, np.ndarray]:
-        """In which the voltmeters read, and each converter's ammeter; per unit."""
-        volts, rating = self.spec["volts"], np.where(self.converts, self.rating, self.rating.max())
-        share = sheet.get("resolution_a", 0) * volts / 1000 / rating
-        return sheet.get("resolution_v", 0) / volts, share
 
     def drawn(self, voltage) -> np.ndarray:
         """The loads' currents by round and bus, at these voltages."""
@@ -137,6 +159,7 @@ class Grid:
         return (total <= 0.9 * give + 1e-9) & (total >= 0.9 * take - 1e-9)
 
     def at_limit(self, share: np.ndarray, within: float = STEP) -> tuple[np.ndarray, np.ndarray]:
+        within = np.where(self.tracks, np.inf, within + self.trails)
         return share <= self.floor + within, share >= self.ceiling - within
 
     def near(self, flags: np.ndarray) -> np.ndarray:

@@ -24,10 +24,10 @@ def first(isle: Island, wrong: np.ndarray, what: str, size=None) -> Iterator[str
         yield f"{what}: {names}, round {r} ({wrong.sum()} rows{worst})"
 
 
-def spread(values: np.ndarray, high: np.ndarray, low: np.ndarray | None = None) -> np.ndarray:
-    """The greatest value among some nodes, less the least among others."""
-    least = np.fmin.reduce(np.where(high if low is None else low, values, np.nan), axis=1)
-    return np.fmax.reduce(np.where(high, values, np.nan), axis=1) - least
+def spread(values: np.ndarray, among: np.ndarray) -> np.ndarray:
+    """The greatest value among some nodes, less the least."""
+    values = np.where(among, values, np.nan)
+    return np.fmax.reduce(values, axis=1) - np.fmin.reduce(values, axis=1)
 
 
 def moved(values: np.ndarray) -> np.ndarray:

@@ -104,7 +104,7 @@ def free(isle: Island) -> np.ndarray:
 
 def on_droop_lines(isle: Island) -> np.ndarray:
     """Shares that put the other converters on their droop lines, by Newton's method."""
-    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
+    grid, share, droop = isle.grid, isle.column["share"], isle.grid.sheet["droop"]
     n, others = len(isle.nodes), grid.converts & ~free(isle) & free(isle).any(axis=1)[:, None]
     limited = np.any(grid.at_limit(share), axis=0)
     line = np.where(limited, isle.column["followed"], isle.column["voltage"] + droop * share)
@@ -178,29 +178,31 @@ def agreement(isle: Island) -> Iterator[str]:
     )  # promises 3 and 5 forbid the others to move
     wrong = judged & (steers & isle.healthy).any(axis=1) & (off > 0.01 + 0.1 * hidden + slack)
     yield from first(isle, wrong, "mean voltage off", off)
-    sheet, step = isle.scenario["sensors"], 0.01
-    voltage_step, share_step = grid.steps(sheet)
-    if (
-        2 * sheet["voltage_noise"] <= voltage_step
-        and 2 * sheet["current_noise"] <= share_step.max()
-    ):
-        step = max(step, min(share_step.max(), voltage_step / grid.spec["droop"]))
-    limit = 2 * sheet["current_error"] + step
+    sheet = {key: values[grid.converts] for key, values in grid.sheet.items()}
+    blind = 2 * sheet["voltage_noise"] <= sheet["voltage_step"]
+    blind &= 2 * sheet["current_noise"] <= sheet["current_step"]
+    steps = np.minimum(sheet["current_step"], sheet["voltage_step"] / sheet["droop"])
+    limit, error = steps.max(initial=0.01, where=blind), grid.sheet["current_error"]
     steers |= could_be_suited(isle, isle.healthy & ~steers & grid.converts, limit)[:, None]
     at_floor, at_ceiling = grid.at_limit(share, 0.01)
-    gap = spread(share, isle.healthy & steers & ~at_floor, isle.healthy & steers & ~at_ceiling)
+    highs = np.where(isle.healthy & steers & ~at_floor, share - error, -np.inf)
+    lows = np.where(isle.healthy & steers & ~at_ceiling, share + error, np.inf)
+    gap = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)
     yield from first(isle, judged & (gap > limit + slack), "true shares apart", gap)
 
 
 def could_be_suited(isle: Island, frozen: np.ndarray, limit: float) -> np.ndarray:
     """Whether some setpoints of the other converters would set the grid right around these."""
-    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
+    grid, share, droop = isle.grid, isle.column["share"], isle.grid.sheet["droop"]
     if not frozen.any():
         return np.ones(isle.rounds, bool)
     voltage = grid.voltages_if_shared(isle.healthy, share)
     equal = grid.shared_equally(isle.healthy, share, voltage)[1]
     off = isle.column["followed"] - droop * equal - voltage[:, : len(isle.nodes)]
-    near = ~(frozen & (abs(off) > 0.01)).any(axis=1) & (spread(off, frozen) <= droop * limit)
+    near = ~(frozen & (abs(off) > 0.01)).any(axis=1)
+    room = droop * (limit / 2 + grid.sheet["current_error"])
+    least = np.where(frozen, off - room, -np.inf).max(axis=1)
+    near &= least <= np.where(frozen, off + room, np.inf).min(axis=1)
     return near & (isle.healthy & ~frozen & grid.converts).any(axis=1)
 
 
@@ -232,11 +234,19 @@ def false_isolations(isle: Island) -> list[dict]:
     ]
 
 
+def seen_healthy(isle: Island, round: int, i: int, j: int) -> bool:
+    """Whether j was never compromised, or i has had 200 rounds to hear that it no longer is."""
+    mended = max(np.flatnonzero(~isle.healthy[:round, j]), default=-1) + 1
+    reach = isle.audible[:, i, j] & isle.audible[:, j, i] & isle.running[:, [i, j]].all(axis=1)
+    return not mended or reach[mended : round + 1].sum() > SETTLE
+
+
 def stale(isle: Island) -> Iterator[str]:
     for row in false_isolations(isle):
         yield f"an honest node is hijacked: {row}"
     clean = ~lately(~isle.healthy.all(axis=1), SETTLE) & ~lately(~isle.sound.all(axis=1), 260)
     clean &= (isle.grid.stir <= 0.01) & (np.arange(isle.rounds) >= SETTLE)
+    clean &= ~lately(isle.tapped.any(axis=(1, 2)), SETTLE)
     innocent, heard = ~lately(~isle.healthy, SETTLE), lately(isle.audible, 10)
     passes = isle.connects | isle.tapped.transpose(0, 2, 1)  # a tap delays nothing on the way back
     rough = lately(~(passes & (isle.loss == 0) & (isle.flight == 0)), 20)
@@ -252,8 +262,13 @@ def stale(isle: Island) -> Iterator[str]:
         ):
             silent = not heard[r, j, i] and isle.running[max(r - 10, 0) : r + 1, i].all()
             groundless = clean[r] or (not misled[r] and mark == "faulty")
+            groundless &= seen_healthy(isle, r, i, j)
             if (groundless and not tapped[r, j, i]) or (silent and not misled[r]):
                 yield f"a late neighbor is blamed: {row}"
+    reach = isle.audible & isle.audible.transpose(0, 2, 1) & isle.running.all(axis=1)[:, None, None]
+    kept = np.isin(isle.holds, (SUSPECT, FAULTY)) & ~lately(~reach, SETTLE)
+    kept &= (clean & isle.quiet)[:, None, None] & rough.transpose(0, 2, 1)
+    yield from first(isle, kept, "a late neighbor stays blamed")
     silent = isle.linked & ~lately(isle.audible.transpose(0, 2, 1), 20)
     watching = isle.honest & isle.ran & ~lately(~isle.running, 20)
     due = silent & watching[:, :, None]
@@ -270,8 +285,11 @@ def stale(isle: Island) -> Iterator[str]:
 
 
 def outside_limits(isle: Island) -> dict[str, np.ndarray]:
-    over = isle.honest & (abs(isle.column["share"]) > isle.grid.limits["share"] + 1e-9)
-    found = {"share": over, "voltage": isle.grid.past_limits(isle.voltage) & isle.grid.is_bus}
+    over = isle.honest & (abs(isle.extremes("share")) > isle.grid.limits["share"] + 1e-9).any(
+        axis=0
+    )
+    past = isle.grid.past_limits(isle.extremes("voltage")).any(axis=0) & isle.grid.is_bus
+    found = {"share": over, "voltage": past}
     return {what: out & (np.arange(isle.rounds) >= SETTLE)[:, None] for what, out in found.items()}
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from outside_campaign import trial
+from outside_check import check
 from outside_folder import COLUMNS, HIJACKED, JOINING, Folder
 from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
@@ -36,6 +37,13 @@ def test_a_baseline_is_broken_and_gets_the_same_verdict_from_outside(shell, name
     with running(shell, name, *VIRTUAL, "--policy", policy) as run:
         assert run.wrong(must_hold=False) == []
     assert run.process.returncode == 1
+
+
+@pytest.mark.parametrize("dynamics", ["false", "true"])
+def test_the_promises_hold_with_batteries_and_relays(shell, dynamics):
+    options = "--no-report", *VIRTUAL, "--set", f"island.dynamics={dynamics}"
+    done = shell("run", "harbour", "--out", "run", *options)
+    assert check(shell.folder / "run", done.returncode) == []
 
 
 def test_overrides_are_saved_and_the_saved_scenario_gives_the_same_tables(shell):
