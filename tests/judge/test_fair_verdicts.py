@@ -30,6 +30,15 @@ def test_a_forgery_is_due_although_it_drags_its_own_nodes_estimate_along(tmp_pat
     assert verdict.findings["caught"].violations[0].round == 300
 
 
+def test_a_restart_is_not_yet_trust_in_a_mended_node(tmp_path):
+    run = calm(
+        tmp_path / "run", sensor(20, "current", until=100), event(90, "crash", "i/1", until=150)
+    )
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 150")
+    run.mark(152, "i/1", "i/0", "faulty")
+    assert ("caught", "rounds until trusted again") in broken(run.judge())
+
+
 def test_the_rounds_to_an_isolation_add_up_over_brief_cuts(tmp_path):
     cuts = event(60, "cut", "i/0", period=20, duty=0.1)
     run = calm(tmp_path / "run", event(50, "hijack", "i/0", attack="constant", share=3.0), cuts)

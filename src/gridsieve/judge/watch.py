@@ -51,7 +51,7 @@ class Wait(Progressing):
         if max(first - 1, 0) < chunk.first:
             raise AssertionError(f"round {first} is needed, and the chunk begins at {chunk.first}")
         verdicts = chunk.held[:, self.edge]
-        marked = verdicts & self.wanted != 0
+        marked = (verdicts & self.wanted != 0) & ~chunk.unsaid[:, self.edge]
         if not self.seen and first and self.wanted != TRUSTED and marked[first - chunk.first - 1]:
             self.already = True
         stop = min(self.until, chunk.stop)

@@ -95,9 +95,8 @@ class BrokenSensors:
         An older mark counts once all messages from before the fault showed are too old to use.
         """
         graph, inside = self._setting.graph, self._setting.inside[chunk.stretch, None]
-        remembers = ~chunk.fresh | windows.previous(chunk.running, True)  # all but a restart
-        lasts = shows & inside & remembers[:, graph.subject]
-        lasts &= (chunk.healthy & remembers)[:, graph.observer]
+        lasts = shows & inside & ~chunk.restarted[:, graph.subject]
+        lasts &= (chunk.healthy & ~chunk.restarted)[:, graph.observer]
         given = named & (~windows.previous(named, False) | (windows.streak(lasts) > TIMELY))
         return chunk.accrued((sensor, "stands"), given, lasts) > 0
 
