@@ -14,6 +14,7 @@ It checks the manifest only if an existing file is about to get other content, s
 
 Keeping the old file was not enough for a thinned run: `gather` would still have turned a gate that passed into an inconclusive one.
 So the saved verdict stays in force if a fresh one agrees with it on each promise and has judged fewer rounds.
+The first version overlooked the gate there, so an old pass could have stood against a fresh failure. A fresh gate must now agree, or be inconclusive.
 That is safe only if the saved one is of the same records. A gathering therefore withdraws it whenever `run.json` changes in more than which tables were made.
 
 A report ends with a digest of its verdict. Without it, each `report --island` of a thinned run would have kept one more page.

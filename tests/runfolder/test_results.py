@@ -111,3 +111,11 @@ def test_an_empty_summary_matches_no_verdict(shell):
     shell("run", "small.toml", "--engine", "virtual", "--no-report", "--out", "run")
     (shell.folder / "run/summary.json").write_text("{}")
     assert "no readable summary.json" in shell("verify", "run").stdout
+
+
+def test_a_saved_gate_does_not_stand_against_one_that_the_kept_rounds_decide(frames, shell):
+    out = without_tables(frames, shell, Thinned(300, 700, 0))
+    shell("gather", "run", "--no-report")
+    opened = api.open_run(out)
+    opened.verdict.gate.status = "failed"  # as by a later release's stricter judge
+    assert "<h1>The gate failed" in opened.report().read_text()

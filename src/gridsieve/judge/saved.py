@@ -41,9 +41,15 @@ def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> list[Path]:
 def fullest(fresh: Verdict, folder: Path) -> Verdict:
     """Of a thinned run, the saved verdict if a fresh one bears it out: it may have seen more."""
     old = _read(folder) if fresh.verifiable < 1 else None
-    if old and all(getattr(old, key) == getattr(fresh, key) for key in _NEVER_CHANGED_BY_THINNING):
+    if old and _bears_out(fresh, old):
         return max(fresh, old, key=lambda one: sum(one.judged.values()))
     return fresh
+
+
+def _bears_out(fresh: Verdict, old: Verdict) -> bool:
+    if fresh.gate and fresh.gate.status not in ("inconclusive", old.gate and old.gate.status):
+        return False
+    return all(getattr(old, key) == getattr(fresh, key) for key in _NEVER_CHANGED_BY_THINNING)
 
 
 def _read(folder: Path) -> Verdict | None:
