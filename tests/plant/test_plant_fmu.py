@@ -95,6 +95,16 @@ def test_it_runs_live_and_leaves_no_folder(shell, monkeypatch):
         time.sleep(0.05)
 
 
+@pytest.mark.serial
+def test_a_live_run_counts_its_cpu(shell, monkeypatch):
+    burn = "import time; end = time.process_time() + 0.05"
+    burn += "\n        while time.process_time() < end: pass"
+    monkeypatch.setitem(globals(), "UNIT", UNIT.replace("given = ", f"{burn}\n        given = "))
+    build(shell)
+    shell(*RUN, "--rounds", 40)
+    assert gridsieve.open_run(shell.folder / "o").verdict.cpu_us_per_controller_round > 50_000 / 6
+
+
 def test_a_sweep_runs_it(shell):
     build(shell)
     shell("sweep", *RUN[1:6], "--rounds", 50, "--seeds", 3)

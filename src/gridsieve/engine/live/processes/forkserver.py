@@ -375,7 +375,7 @@ class ForkServer:
         return self._spent_s + time.process_time() + running_s + spares_s
 
     def _cpu_s(self, worker: int) -> float:
-        if self._plan.children[worker].customized:
+        if self._plan.children[worker].customized or worker not in self._controllers:
             return kernel.family_cpu_seconds(self._pids[worker])
         return kernel.cpu_seconds(self._pids[worker])
 
