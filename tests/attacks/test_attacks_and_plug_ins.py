@@ -49,6 +49,23 @@ def test_stealth_knows_a_detectors_limit_after_its_warm_up(warm_up, counts):
     assert 0.03 < share_lie(done) < 0.1
 
 
+def test_stealth_makes_the_trials_for_all_its_events_before_the_run():
+    events = [STEALTH | {"at": 20, "until": 30}, STEALTH]
+    calls = run(events, f"{PLUG_INS}:Counted", 320).frame("scores").groupby("round")["value"].max()
+    assert calls.iloc[0] > 1000 and calls.diff().max() < 100
+
+
+@pytest.mark.serial
+def test_after_a_live_restart_its_trials_skip_the_early_rounds():
+    crash = {"at": 20, "until": 30, "do": "crash", "nodes": ["i/1"]}
+    tables = {"rounds": 700, "island": [{"name": "i", "controllers": 3}]}
+    tables["event"] = [crash, STEALTH | {"at": 690}]
+    scores = gridsieve.run(gridsieve.build(tables, policy=f"{PLUG_INS}:Counted")).frame("scores")
+    own = scores.query("observer == 'i/1'")
+    first_life, second_life = own.groupby(own["round"] >= 30)["value"].min()
+    assert second_life < 0.6 * first_life
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its trials skip rounds after 6,000")
 def test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up():
     assert proofs(run([STEALTH], f"{PLUG_INS}:Sleeper", 6400, warm_up=6300, counts=True)) == set()

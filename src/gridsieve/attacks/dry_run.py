@@ -16,7 +16,6 @@ _BISECTIONS: Final = 8
 _LEAD_IN: Final = 100  # truthful rounds, since a policy may judge nothing at first
 _LONG: Final = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP: Final = 40  # rounds over which it is brought in
-_LEARNING: Final = 6000  # of a run's first rounds, so many at most are played as well
 
 
 def forgives(attack: Attack, voltage: float, share: float) -> bool:
@@ -56,7 +55,10 @@ def _passes(attack: Attack, voltage: float, share: float, course: list[float], s
     sender = attack.new_policy(liar.index)
     theirs = Own(sender.site, [])
     lead_in = start - _LEAD_IN
-    for round in [*range(min(lead_in, _LEARNING)), *range(lead_in, start + len(course))]:
+    for round in [
+        *range(min(lead_in, attack.rehearsed_rounds)),
+        *range(lead_in, start + len(course)),
+    ]:
         part = course[round - start] if round >= start else 0.0
         _at_rest(judge, own, round)
         message = _at_rest(sender, theirs, round)

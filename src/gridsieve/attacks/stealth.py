@@ -172,3 +172,9 @@ class Stealth(Byzantine):
 
     def passes(self, reading: Reading) -> bool:
         return self.voltage_sign * (reading.voltage - self.truth.est_voltage) > 0
+
+
+class HurriedStealth(Stealth):
+    """Started while the clock runs, when long trials would cost its node rounds."""
+
+    rehearsed_rounds: ClassVar[int] = 100
