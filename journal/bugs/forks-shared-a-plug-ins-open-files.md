@@ -9,3 +9,6 @@ Found by a model that tested 8f5c3ec1. `np.load` at the top of a policy's file g
 **Test.** `test_each_live_controller_has_what_the_file_opened_or_started` and the next.
 
 **Cost.** A live run loads a policy's file once more. Loading every file in every controller would be simpler, but would give each a copy of a model that they can share.
+
+**Open:** a model that tested this fix found its cost. A restart's process is forked only 1 to 2 s ahead, so in strict time such a file that loads for longer misses rounds, and the run is inconclusive.
+Forking earlier by the load time would not help a restart early in the run, or two in quick succession. The xfail is `test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load`.

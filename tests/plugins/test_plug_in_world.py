@@ -119,3 +119,12 @@ def test_an_attack_cannot_reach_another_nodes_key(shell):
     given = {"rounds": 10, "event": [event | {"options": {"loot": str(loot)}}]}
     gridsieve.run(gridsieve.load(shell.folder / "small.toml", overrides=given), engine="virtual")
     assert not loot.exists()
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its spare is forked too late")
+def test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load(shell):
+    write(shell, top="import time; LOG = open('log', 'a'); time.sleep(3)")
+    shell(*RUN, *CRASH, "--slowdown", 1)
+    rounds = gridsieve.open_run(shell.folder / "o").frame("rounds")
+    assert len(rounds.query("node == 'isle/1' and round >= 60"))
