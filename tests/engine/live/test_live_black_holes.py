@@ -129,6 +129,11 @@ def test_a_checkpoint_or_a_resumed_gathering_finds_the_same(taken):
         assert holes(traces, resumed, 50) == [("isle-0/1", "isle-0/0", 100, 200)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only heartbeats show a rate of loss")
+def test_a_lossy_way_to_one_port_is_measured():
+    assert holes(exchange(lost=[at for at in FAULT if at % 5]))
+
+
 @pytest.mark.serial
 def test_a_firewall_that_lacks_one_controllers_port_is_a_silence(start, write, mishaps):
     write(scenario(300))
