@@ -20,7 +20,9 @@ All of them now add up the rounds in which the observer could act.
 A stricter judge may fail sound controllers. I stored 715 fuzzed runs of the stock controller of 0.4.0, and judged each with both judges. They are the seeds 44,000,000 to 44,000,999 whose islands have at most 24 nodes.
 A quarter of those seeds had `--wide`, two thirds `--channels` and two fifths `--hardware`. One stored scenario could not be read back. In the other 714, no clause broke that had held, and none held that had broken.
 
-`tests/judge/test_flaws_beside_nuisances.py` runs 21 flaws alone and beside eight nuisances, in 180 cells. Each cell also runs the stock controller, and compares the running judge with `verify`.
+Another 700 runs of the stock controller aimed at the new rules: forgeries near the limit, sines of up to 30 Hz and duty cycles, beside periodic cuts, pauses and crashes. None broke `caught`, `stale` or `hold`, and the running judge equalled `verify` in each.
+
+`tests/judge/test_flaws_beside_nuisances.py` runs 22 flaws alone and beside eight nuisances, in 185 cells. Each cell also runs the stock controller, and compares the running judge with `verify`.
 The judge of 0.4.0 failed 92 cells of the table's first version. Two fail now, and are expected failures: a flaw that drives its own converter to a limit, and a true miss of the stock controller.
 The table has no budget of disk, and not every clause has a row.
 

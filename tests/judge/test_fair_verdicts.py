@@ -1,5 +1,7 @@
 """The verdict charges a controller with what it did, and its figures say what happened."""
 
+from itertools import product
+
 import pytest
 from judge_flaws import Credulous
 from judge_rigs import broken, calm, event
@@ -64,11 +66,22 @@ def test_a_man_in_the_middle_is_an_attack(tmp_path):
     assert twins.unattacked.events == []
 
 
-@pytest.mark.parametrize("taps", [[], [TAP]])
-def test_he_can_explain_a_doubt_on_another_link(tmp_path, taps):
-    run = calm(tmp_path / "run", *taps, network={"loss": 0.05})
+@pytest.mark.parametrize("policy", ["average", "screened"])
+@pytest.mark.parametrize("taps", [[], [TAP], [TAP | {"until": 221}], [TAP | {"share": 0.002}]])
+def test_he_can_explain_a_doubt_on_another_link_if_links_are_open(tmp_path, taps, policy):
+    run = calm(tmp_path / "run", *taps, network={"loss": 0.05}, control={"policy": policy})
     run.mark(300, "i/1", "i/0", "suspect")
-    assert (BLAMED in broken(run.judge())) == (not taps)
+    assert (BLAMED in broken(run.judge())) == (not taps or policy == "screened")
+
+
+@pytest.mark.parametrize(("every", "status"), [(40, "held"), (4, "broken")])
+def test_a_forger_may_be_trusted_between_its_forgeries_but_not_with_them(tmp_path, every, status):
+    forgery = event(50, "hijack", "i/0", attack="forge", share=0.9, every=every)
+    run = calm(tmp_path / "run", forgery, control={"policy": "trim"})
+    for round, observer in product(range(51, 450, 40), ("i/1", "i/2", "i/6", "i/7")):
+        run.mark(round, observer, "i/0", "suspect")
+        run.mark(round + 5, observer, "i/0", "trusted")
+    assert run.judge().promises["caught"] == status
 
 
 @pytest.mark.parametrize(("marked", "blamed"), [(402, False), (602, True)])

@@ -4,6 +4,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN
@@ -102,7 +103,8 @@ class Stale(Check):
     def _blame(self, chunk: Chunk) -> None:
         """Count the false alarms, and fail those for which only the network can be the cause."""
         graph, timeline, rows = self.graph, self.timeline, chunk.changes
-        innocent, unexplained = self._innocent(chunk), self._unexplained(chunk)
+        attacked = ~chunk.healthy.all(axis=1) | _deceived(chunk)
+        innocent, unexplained = self._innocent(chunk), self._unexplained(chunk, attacked)
         doubted = chunk.held & (SUSPECT | FAULTY) != 0
         if not (doubted.any() or (rows["verdict"] & (SUSPECT | FAULTY)).any()):
             return
@@ -125,7 +127,7 @@ class Stale(Check):
 
         # With no attack, broken sensor or moving load about, nothing else can be the cause. And
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
-        clean = ~windows.lately(_attacked(chunk), QUIET) & timeline.sound[chunk.stretch].all(axis=1)
+        clean = ~windows.lately(attacked, QUIET) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
         faulty = blamed == FAULTY
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
@@ -152,16 +154,29 @@ class Stale(Check):
             innocent &= shown | ~once[:, subject] | (chunk.silence > 0)
         return innocent
 
-    def _unexplained(self, chunk: Chunk) -> Array:
+    def _unexplained(self, chunk: Chunk, attacked: Array) -> Array:
         """The edges that have been in reach for 200 rounds since the last attack, fault or stir."""
         in_reach = self.timeline.in_reach[chunk.stretch]
-        cause = _attacked(chunk) | chunk.loads.stirring
+        cause = attacked | chunk.loads.stirring
         calm = np.broadcast_to(~cause[:, None], in_reach.shape)
         return chunk.accrued("seen calm", in_reach, calm) > QUIET
 
 
-def _attacked(chunk: Chunk) -> Array:
-    """The rounds with a compromised node or a man in the middle anywhere in the island."""
-    altered = chunk.setting.timeline.altered.any(axis=1)
-    result: Array = ~chunk.healthy.all(axis=1) | np.asarray(altered)[chunk.stretch]
-    return result
+def _deceived(chunk: Chunk) -> Array:
+    """The rounds in which a node took the values of a man in the middle.
+
+    No record says whether a link is authenticated. If it is, he is a mere cut: the receiver's
+    estimates stay with the sender's, and it soon stops trusting the link.
+    """
+    graph, timeline = chunk.setting.graph, chunk.setting.timeline
+    altered = timeline.altered[chunk.stretch]
+    if not altered.any():
+        return np.zeros(len(altered), bool)
+    running = chunk.active[:, graph.observer]
+    shows = windows.accrued(running, altered) > NOTICE + timeline.flight[chunk.stretch].clip(
+        max=TIMELY
+    )
+    for estimates in (chunk.est_voltage, chunk.est_share):
+        shows |= np.abs(estimates[:, graph.observer] - estimates[:, graph.subject]) > ESTIMATE_LIMIT
+    taken = windows.lately(altered, TIMELY) & running & (chunk.held == TRUSTED) & shows
+    return np.asarray(taken.any(axis=1))
