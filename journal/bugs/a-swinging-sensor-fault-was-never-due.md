@@ -9,3 +9,7 @@ A model that tested 0.4.0 from outside found this. A detector that took 450 roun
 **Test.** The rows `misses a sine` and `misses bursts` of `tests/judge/test_flaws_beside_nuisances.py`.
 
 One cell is still wrong, and is an expected failure. A controller that steers by its dead ammeter drives its converter to a limit, where the promise pauses the deadline.
+
+My first fix added bursts up as one fault, but asked for a new mark in each. A fault that the data sheet hides need be named only once, so the stock controller failed falsely. A model that tested the fix found that.
+Both counts now go by the same span (`test_and_only_once_for_all_its_bursts` in `tests/judge/test_duties.py`).
+It also found two true misses of the stock controller, which are expected failures in that file: a small bias in one round of four is never marked, and with noisy sensors a mark lapses after a pause.

@@ -93,6 +93,37 @@ def test_a_fault_that_the_stated_errors_can_hide_need_be_named_only_once(
     assert run.judge().promises["caught"] == "held"
 
 
+def missed(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def five(droop):
+    return {"name": "i", "controllers": 5, "degree": [3, 4], "droop": droop}
+
+
+@pytest.mark.parametrize(
+    ("period", "duty"), [(10, 0.5), pytest.param(4, 0.25, marks=missed("the mean is too small"))]
+)
+def test_and_only_once_for_all_its_bursts(tmp_path, period, duty):
+    fault = event(250, "sensor", "i/1", sensor="current", fault="bias", size=0.17)
+    bursts = fault | {"period": period, "duty": duty}
+    run = calm(tmp_path / "run", bursts, rounds=900, isle=five(0.01))
+    assert run.judge().promises["caught"] == "held"
+
+
+@missed("the mark lapses for a few rounds")
+def test_a_bias_stays_marked_after_a_pause_although_the_sensors_are_noisy(tmp_path):
+    events = (
+        event(265, "sensor", "i/1", sensor="current", fault="bias", size=0.3),
+        event(424, "trip", "i/1", until=432),
+        event(475, "pause", "i/1", until=575),
+    )
+    tables = {"seed": 70055, "network": {"loss": 0.05}, "converters": {"lag_ms": 50}}
+    tables["sensors"] = {"voltage_noise": 0.003, "current_noise": 0.01}
+    run = calm(tmp_path / "run", *events, rounds=700, isle=five(0.02) | {"passive": 0}, **tables)
+    assert run.judge().promises["caught"] == "held"
+
+
 def test_a_lie_from_before_a_reinstatement_is_no_proof_against_readings(tmp_path):
     spoof = event(150, "hijack", "i/0", attack="spoof", share=0.3)
     run = calm(

@@ -71,6 +71,7 @@ def test_a_man_in_the_middle_is_an_attack(tmp_path):
 def test_he_can_explain_a_doubt_on_another_link_if_links_are_open(tmp_path, taps, policy):
     run = calm(tmp_path / "run", *taps, network={"loss": 0.05}, control={"policy": policy})
     run.mark(300, "i/1", "i/0", "suspect")
+    run.mark(310, "i/1", "i/0", "trusted")
     assert (BLAMED in broken(run.judge())) == (not taps or policy == "screened")
 
 

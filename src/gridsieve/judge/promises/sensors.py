@@ -63,9 +63,13 @@ class BrokenSensors:
         limited = (chunk.at_floor | chunk.at_ceiling) & self._setting.grid.is_converter
         counts = bound & chunk.in_touch & ~limited[:, graph.subject]
         named = held & (FAULTY | HIJACKED) != 0
-        unnamed = chunk.accrued((sensor, "named"), named & off, broken) == 0
-        owed = counts & (glaring | off & unnamed)
-        waited = chunk.accrued((sensor, "owed"), owed, windows.lately(broken, PHYSICS) & ~named)
+        waited = np.zeros(held.shape, np.int32)
+        for gap in (0, PHYSICS):  # each burst is a fault, and so are all that follow closely
+            lasts = windows.lately(broken, gap)
+            unnamed = chunk.accrued((sensor, gap, "named"), named & off, lasts) == 0
+            owed = counts & (glaring | off & unnamed)
+            waited = waited.clip(owed * chunk.accrued((sensor, gap, "owed"), owed, lasts & ~named))
+        owed = waited > 0
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
