@@ -6,6 +6,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
 - [A crash, a pause, a host's failure or the end hid a live policy's hang](a-crash-hides-a-hung-policy.md)
+- [A real cut that spared the heartbeats broke `agreement`](a-cut-that-spared-the-heartbeats-broke-agreement.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
@@ -13,6 +14,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
+- [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
 - [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
@@ -25,6 +27,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
+- [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
+- [A sensor fault that swung was never due](a-swinging-sensor-fault-was-never-due.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
@@ -32,6 +36,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
+- [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
+- [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
+- [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
+- [`gather` sealed an altered store as sound if the manifest was damaged too](gather-sealed-an-altered-store-beside-a-damaged-manifest.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
@@ -46,8 +54,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 ## Mended
 
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
+- [A battery excused the controller that cycled it](a-battery-excused-the-controller-that-cycled-it.md)
 - [A gate's upper bound on `violations` or `excused` could not fail](a-bound-on-a-short-list-could-not-fail.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
+- [A run with a budget could not be gathered into a new folder](a-budgeted-run-could-not-be-gathered-elsewhere.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
 - [A cache under `@classmethod` missed a live run](a-cache-under-classmethod-missed-a-live-run.md)
 - [Settings behind `functools.lru_cache` never reached a live run](a-cached-functions-results-missed-a-live-run.md)
@@ -55,36 +65,62 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The members of a cell's enum lost their attributes in a live run](a-cells-enum-loses-its-attributes.md)
 - [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
 - [After `%cd`, a class that used the user's own module could not run live](a-class-lost-its-module-after-chdir.md)
+- [From Python, a folder with a colon in its name was damaged](a-colon-in-a-folders-name-was-damage.md)
 - [A crash or a pause hid a live program's hang](a-crash-hides-a-hung-program.md)
 - [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
 - [An injected `cut` was held against a node that a dying host still talked to](a-cut-counts-while-a-dying-host-lacks-it.md)
+- [A host that was cut off announced an isolation, and took it along](a-cut-off-host-announced-what-it-could-lose.md)
+- [On a damaged folder, `report` and `gather` overwrote what could not be made again](a-damaged-folder-lost-its-last-good-report.md)
 - [A host could not rejoin if its `part.json` or `run.json` was damaged](a-damaged-part-json-bars-the-rejoin.md)
+- [A Dask sweep died of a policy that no island used](a-dask-sweep-died-of-an-unused-policy.md)
 - [A Dask worker that lacked a file named in an option gave `held`](a-dask-worker-without-a-data-file-gave-held.md)
+- [A data sheet's unit counted only in brackets](a-data-sheets-unit-needed-brackets.md)
 - [Without noise, a spoofer that quoted nobody was isolated as a replayer](a-deaf-spoofer-was-taken-for-a-replayer.md)
+- [`--disk-budget` turned a broken `caught` into status 0](a-disk-budget-turned-a-broken-caught-into-a-pass.md)
 - [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
 - [A dropped ssh connection ended the start, and Slurm's lists and ssh's aliases were refused](a-dropped-ssh-connection-ended-the-start.md)
 - [Healthy voltmeters were called dead as a dark island discharged](a-fading-island-called-its-voltmeters-dead.md)
+- [A failed FMU never said why](a-failed-fmu-never-said-why.md)
+- [If the log's writer failed other than by its disk, a sync never returned](a-failed-log-writer-left-syncs-waiting.md)
+- [An attack that only falsified the sample had told no lie](a-false-sample-was-no-lie.md)
 - [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A plug-in's file ran the caller's module in a virtual run, and that module's file in a live one](a-files-helper-differed-between-the-engines.md)
+- [A first mark ended the duty to leave a liar out](a-first-mark-ended-the-duty-on-a-liar.md)
 - [A first sample at a limit asked for a wrong share](a-first-sample-at-a-limit-asked-for-a-wrong-share.md)
 - [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
 - [A flipped digit in `part.json` barred a rejoin](a-flipped-digit-in-part-json-barred-the-rejoin.md)
 - [A rig with `float32` setpoints was blamed for gridsieve's own rounding](a-float-rig-was-blamed-for-our-rounding.md)
+- [No run was possible where folders cannot be synced](a-folder-that-cannot-be-synced-was-refused.md)
 - [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
+- [A forgery that worked was never due](a-forgery-that-worked-was-never-due.md)
 - [A forked child that exited removed its parent's unnamed runs](a-forked-child-removed-its-parents-runs.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
+- [A gate on lateness passed on the virtual engine](a-gate-on-lateness-passed-without-a-clock.md)
+- [A gate passed though its crash never lost the disk](a-gate-passed-though-a-crash-never-lost-its-disk.md)
 - [A gate passed although its rig was gone from before its last event to the end](a-gate-passed-though-its-rig-was-gone.md)
 - [A shortened gate passed although its restart never ran](a-gate-passed-without-its-restart.md)
+- [A `gather` before a rejoin froze the tables of a run with a budget](a-gather-before-a-rejoin-froze-a-budgeted-run.md)
+- [After a `gather` on host 1, it did not stand in for a dead host 0](a-gather-on-a-guest-kept-it-from-standing-in.md)
 - [An unchanged sweep could not resume if its class used a `TypeVar`, or a set of objects](a-generic-class-bars-resuming.md)
 - [A global that a cell's class names in a string was neither sent nor watched](a-global-named-in-a-string-was-not-sent.md)
 - [A named column in milliohms, feet or MVA was read in its key's unit](a-grid-table-in-a-foreign-unit-was-misread.md)
 - [A grid that never settled had a settling time of 0](a-grid-that-never-settled-settled-at-once.md)
+- [Another host replaced a failed gate's JUnit file with a green one](a-guest-replaced-a-failed-gates-junit-file.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
+- [An injected hijack that ran was said never to have begun](a-hijack-that-ran-was-called-unbegun.md)
+- [A hole in a log in which no round passed hid the rest of the run](a-hole-in-which-no-round-passed-gave-held.md)
 - [A host at another's old address answered for it](a-host-answered-for-another-at-its-old-address.md)
 - [A host that failed while a node restarted on a slow disk left the run inconclusive](a-host-that-failed-during-a-slow-restart-left-the-run-inconclusive.md)
 - [A host that was replaced at a new address was never told](a-host-that-was-replaced-at-a-new-address-was-never-told.md)
+- [A host that rejoined after its last round took no `stop`](a-host-without-rounds-took-no-orders.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
+- [A judge that was stopped after its first answer held up the verdict for good](a-judge-stopped-late-held-up-the-verdict.md)
+- [A mark that was kept escaped `stale`](a-kept-mark-escaped-stale.md)
+- [Once the judge was killed, nothing was thinned and `--fail-fast` was off](a-killed-judge-left-the-budget-unwatched.md)
+- [Host 0 on an empty disk took the run for over, though its own cell was behind](a-lagging-host-0-took-the-run-for-over.md)
+- [A lagging host did not rejoin after a `stop`, so a confirmed event never happened](a-lagging-host-did-not-rejoin-after-a-stop.md)
+- [On a rig that shows its setpoints late, a swing passed for a moving load](a-late-read-back-passed-for-a-load.md)
 - [A late replacement for host 0 called a new roll](a-late-replacement-for-host-0-called-a-new-roll.md)
 - [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
@@ -92,6 +128,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node held through an overload while a liar kept its only healthy neighbor joining](a-liar-keeps-a-node-holding.md)
 - [A lie was not judged if it came before the neighbor's host had heard of the hijack](a-lie-before-its-hijack-was-heard-of.md)
 - [A live node dropped a brief lie unread](a-live-node-drops-a-lie-unread.md)
+- [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [A live run needed what some containers lack](a-live-run-needed-what-containers-lack.md)
@@ -103,6 +140,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An injected reinstatement that was lost with host 0 made `durable` `broken`](a-lost-injected-reinstatement-made-durable-broken.md)
 - [A lost reinstatement that no store kept made `durable` `broken`](a-lost-reinstatement-that-no-store-keeps.md)
 - [A malformed Modbus answer printed a traceback](a-malformed-modbus-answer-printed-a-traceback.md)
+- [A man in the middle did not count as an attack](a-man-in-the-middle-was-no-attack.md)
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
 - [A healthy meter blamed itself as its island collapsed beside a liar](a-meter-blames-itself-in-a-collapse.md)
@@ -110,23 +148,41 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node had a row in the middle of a pause](a-node-runs-a-round-inside-a-late-pause.md)
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
+- [A part that ssh started read a plug-in's data in the home folder](a-part-under-ssh-read-data-in-the-home-folder.md)
 - [A healthy meter that woke from a pause called itself `faulty` at once](a-paused-meter-blamed-itself-on-waking.md)
+- [A plant that changed its folder lost the run](a-plant-that-changed-its-folder-lost-the-run.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
 - [A plug-in's file could not be loaded by a process with 1,024 open files](a-plug-in-with-many-open-files.md)
 - [A file that a plug-in had opened at import was closed in a live run](a-plug-ins-open-file-was-closed-in-a-live-run.md)
 - [`pv_battery` no longer found `PV+Battery`](a-plus-between-words-hid-a-heading.md)
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
+- [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
+- [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)
+- [A program on Dask ran in the worker's folder](a-program-on-dask-ran-in-another-folder.md)
+- [A screening program was judged by news that it never got](a-program-was-judged-by-news-that-it-never-got.md)
+- [A program lost its buffered log and coverage data at a run's end](a-program-was-killed-outright-at-a-runs-end.md)
+- [A program's wrong answer passed if its node had ended](a-programs-last-wrong-answer-passed.md)
+- [A program's old marks were used again in its name](a-programs-old-marks-were-used-again.md)
 - [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
+- [A rectifier and a battery at one bus became one battery](a-rectifier-became-part-of-a-battery.md)
+- [A run that was refused had moved a live part, and blocked its folder for good](a-refused-run-moved-a-live-part.md)
+- [An injected reinstatement was put off to the end of a duty cycle, and `stop` with it](a-reinstatement-fled-before-the-bursts.md)
+- [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
 - [A host that rejoined skipped its islands' attack](a-rejoin-skipped-the-attack.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A sensor that was mended during a long transient left its node `faulty` for good](a-repair-in-a-transient-left-a-node-faulty.md)
+- [A sensor that was mended out of reach broke `stale`](a-repair-out-of-reach-broke-stale.md)
 - [A replaced host 0 that woke up displaced an event that all hosts had obeyed](a-replaced-host-0-displaced-a-confirmed-event.md)
+- [One run got `held` and `broken`, as a replaced host voted twice](a-replaced-host-voted-twice.md)
 - [A replacement under the old name, but at a new address, was never heard](a-replacement-at-a-new-address-is-never-heard.md)
 - [A replay of a liar's first message after a restart was isolated by nobody](a-replay-that-quotes-nobody-got-away.md)
+- [A restart passed for trust in a mended node](a-restart-passed-for-trust.md)
+- [A restart was dated after the node's first rows, and a sound run was `broken`](a-restart-was-dated-after-its-first-rows.md)
 - [A restart whose log was lost made sound stores `broken`](a-restart-with-no-log-made-sound-stores-broken.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
+- [A resumed sweep mixed the runs of two FMUs](a-resumed-sweep-mixed-two-fmus.md)
 - [A rig whose converter was at a limit was called `broken`](a-rig-at-its-limit-was-called-broken.md)
 - [A converter that was turned to local mode gave status 1, not 3](a-rig-in-local-mode-blamed-the-controllers.md)
 - [A rig that refused every setpoint gave status 0](a-rig-that-refuses-every-write-passes.md)
@@ -142,55 +198,82 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that was mended during a long pause woke up `faulty`](a-self-doubt-outlasts-a-pause.md)
 - [A skip of a few rounds on a slow disk gave a false `broken` for `durable`](a-short-skip-on-a-slow-disk-is-called-broken.md)
 - [Without noise, a spoof of one round was isolated as a replay](a-short-spoof-was-taken-for-a-replay.md)
+- [A shortened gate passed without its later bursts](a-shortened-gate-passed-without-its-bursts.md)
 - [A shortened run lost a bus's negative `load_a`](a-shortened-run-lost-a-current-source.md)
 - [A shortened scenario meant another grid when it was read again](a-shortened-scenario-scaled-its-pv.md)
 - [`P+` took the column `P-`, a large CSV was refused, and `check` passed a missing program](a-sign-a-quote-and-a-missing-program.md)
 - [A replay of one round got away just after its sender had skipped a round](a-skipped-round-hid-a-replay.md)
 - [One skipped round began the judge's count for `hold` and `stale` anew](a-skipped-round-restarted-the-clock-of-hold.md)
 - [A slow converter that restarted on a false sample stayed `faulty` long after its repair](a-slow-converter-stayed-faulty-after-a-restart-and-a-repair.md)
+- [On robust links, a healthy minority along a slow path leaned out of `range`](a-slow-healthy-minority-leaned-out-of-range.md)
 - [A slow policy hid behind its own full socket](a-slow-policy-hid-behind-its-full-socket.md)
 - [A policy gained `held` by restarting slowly](a-slow-restart-gained-held.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)
+- [A slow start failed its roll call, and `--wait` was refused](a-slow-start-failed-its-roll-call.md)
 - [A node that rightly stopped moving on a slow disk broke `durable`](a-slow-sync-was-measured-short.md)
 - [Behind a slow way to the plant, any break of `agreement` was inconclusive](a-slow-way-cast-doubt-on-any-break.md)
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
+- [A replacement with a small disk was admitted, and ended the run on every host](a-small-disk-rejoined-and-ended-the-run.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
+- [A small table, a device or a pipe took all memory or time](a-small-table-took-all-memory.md)
+- [A long spike proved no silence](a-spike-proved-no-silence.md)
 - [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
+- [With a stalled reader of the feed, only SIGKILL ended the command](a-stalled-feed-outlasted-every-signal.md)
 - [A stop in the round of an injection made other hosts count as lost](a-stop-beside-an-event-made-hosts-lost.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A stop took back rounds that had run, and a broken run was `held`](a-stop-took-back-rounds-that-had-run.md)
 - [A crash or a pause could take the round before it](a-stop-took-the-round-before-it.md)
 - [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
+- [`export` of a stranger's sweep wrote and read outside its folder](a-strangers-sweep-wrote-outside-its-folder.md)
+- [A study's volts and kWh were not what the manual defines](a-studys-figures-were-not-as-defined.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep gave up after 2 minutes without a Dask worker](a-sweep-gave-up-on-queued-workers.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
 - [A sweep mixed two versions of a module in a far folder](a-sweep-missed-a-module-in-a-far-folder.md)
 - [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep needed `flock`, and any pool of workers needed `/dev/shm`](a-sweep-needed-locks-and-dev-shm.md)
+- [A sweep's `auc` was biased](a-sweeps-auc-was-biased.md)
+- [`export` of a sweep took other runs for the sweep's](a-sweeps-export-took-other-runs.md)
 - [A sweep's worker kept what it had loaded for another run](a-sweeps-worker-kept-what-another-run-loaded.md)
 - [A fast swing that beats with the rounds marks healthy converters `faulty`](a-swing-that-beats-with-the-rounds-marks-healthy-converters.md)
 - [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
 - [A table that contradicted its keys was read in silence](a-table-contradicts-its-keys-in-silence.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [A test raced the end of a pause against a lie](a-test-raced-a-pauses-end-against-a-lie.md)
+- [A healthy, tiny converter on a heavy feeder was `faulty` for good](a-tiny-converter-doubted-itself.md)
 - [After Ctrl-C or a failure, `compare` and `export` left a marker that barred the next try](a-tool-that-is-cut-short-bars-its-retry.md)
 - [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
 - [`Meter 2 kW (avg)` was read as multiples of the load](a-unit-after-a-meters-number-passed-unseen.md)
 - [`run --hosts` and `gather` took a user's folder for a run's, and deleted or overwrote files](a-users-folder-is-taken-for-a-run.md)
 - [In a live run, a view no longer followed an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
 - [A wait counted twice in the wall time to an isolation](a-wait-counted-twice-in-the-time-to-isolation.md)
+- [A few absurd numbers ended in a traceback, or in a run that stood still](absurd-numbers-ended-in-tracebacks.md)
+- [`agreement` broke although no round was judged](agreement-broke-in-no-judged-round.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [An isolation was announced, and then lost with its host](an-announced-isolation-was-lost-with-its-host.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
+- [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
+- [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
+- [One island's FMU ran another island's model](an-fmu-ran-another-islands-model.md)
+- [An FMU was given values that it cannot take](an-fmu-was-given-values-that-it-cannot-take.md)
+- [An FMU was never terminated, and was called after a fatal status](an-fmu-was-never-terminated.md)
+- [An FMU was refused for units that it did not list](an-fmu-was-refused-for-units-that-it-did-not-list.md)
+- [An FMU with a state of over 1 MiB could not run live](an-fmu-with-a-large-state-could-not-run-live.md)
+- [An injected delay left the running judge's spikes out of date](an-injected-delay-left-the-spikes-stale.md)
 - [An injected `load` event switched off a bus's generation profile](an-injected-load-erased-generation.md)
 - [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
 - [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
+- [A `load` event for a whole island scaled `generation_kw`](an-islands-load-event-scaled-generation.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
+- [An open-ended run "stopped after 689 of 4001 rounds"](an-open-ended-run-cited-a-length.md)
+- [A replacement was not followed if its name was an ssh alias](an-ssh-alias-was-looked-up-only-once.md)
 - [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
 - [Another converter's steps biased an asked share, which broke `range`](another-converters-steps-biased-an-asked-share.md)
+- [Any rule of a user's seemed to catch `stealth` in one round](any-users-rule-seemed-to-catch-stealth.md)
 - [In an ASCII locale, a name with an accent ended the run in a traceback](ascii-locale-crashes-a-run.md)
 - [`attack` and `study` failed if another island had a program](attack-and-study-fail-with-a-program-on-another-island.md)
 - [`attack` lost its search when it kept a man in the middle](attack-lost-its-search-to-an-intercept.md)
@@ -198,7 +281,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A backup that sent heartbeats but did not answer was never passed over](backup-without-tcp-is-never-passed-over.md)
 - [A liar could cost its neighbor six signature checks in every round, for good](bad-signatures-cost-time-for-good.md)
 - [In a blackout, healthy nodes with stepped voltmeters were marked `faulty`](blackout-marks-healthy-nodes-faulty.md)
+- [Brief cuts hid a mark that was never taken back](brief-cuts-hid-a-latched-mark.md)
+- [Brief cuts hid a detector that trusted a broken sensor again](brief-cuts-hid-a-trusted-broken-sensor.md)
 - [`build(tables, base)` raised a `TypeError`](build-refused-a-positional-base.md)
+- [Bursts gave any detector a delay of 0](bursts-gave-a-detection-delay-of-0.md)
+- [Bursts of slander filled an honest node's store, and ended the run](bursts-of-slander-filled-the-store.md)
 - [`caught` depended on the judge's chunks again](caught-breaks-at-a-chunk-seam-again.md)
 - [`caught` was called `broken` at the seam between the judge's chunks](caught-breaks-at-chunk-seam.md)
 - [`check` gave an all-clear to an island in which no node could use any other](check-clears-a-broken-graph.md)
@@ -206,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`check` promised that a false voltage would be named across lines that carry no current](check-counts-lines-without-current.md)
 - [`check` called a valid file bad when the temporary folder was full](check-fails-without-room-in-tmp.md)
 - [`check` gave a rig the all-clear at setpoints that it may not be given](check-ignored-a-rigs-setpoint-limits.md)
+- [`check` gave an all-clear that its own run denied](check-ignored-its-own-run.md)
 - [`check` said that a site was inside the assumptions when its PV was dark](check-load-ignores-limits.md)
 - [`check` missed a peak that no single load had on its own](check-misses-joint-peak.md)
 - [`check` foresaw nothing where long delay spikes took an island out of `minority`](check-misses-long-spikes.md)
@@ -234,6 +322,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` of a live run took an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
 - [`compare` refused two runs of the same buses if one had a meter more](compare-refuses-a-site-with-a-new-meter.md)
 - [`compare` refused an old baseline run whose scenario had a plug-in's options](compare-refuses-an-old-run-with-spare-options.md)
+- [`compare` said that an attack moved nothing, if the run had a budget of disk](compare-saw-no-harm-under-a-disk-budget.md)
 - [`compare` said that only one run broke a promise that both broke to the end](compare-saw-only-the-first-violations.md)
 - [`compare` said that the run without attacks failed the gate](compare-says-the-twin-failed-the-gate.md)
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
@@ -273,6 +362,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`explain` cried tampering about stores that were on another host](explain-cries-tampering-while-a-spread-run-goes-on.md)
 - [`explain` exited with 0 where an honest observer had isolated an honest node](explain-exits-0-on-a-false-isolation.md)
 - [`explain` failed on a missing log if it ran just as a run ended](explain-fails-as-a-run-ends.md)
+- [`explain` told of a lie that was never told](explain-invented-a-lie-at-a-limit.md)
 - [`explain` said that a sound run had kept an isolation out of its verdicts](explain-misses-a-record-that-waited-for-the-disk.md)
 - [`explain` rejected an isolation that was proven twice](explain-rejects-an-isolation-that-was-proven-twice.md)
 - [`explain` cried tampering when a run was killed just after a scheduled restart on an empty disk](explain-rejects-evidence-after-a-kill.md)
@@ -291,34 +381,47 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A far load got less help than the last release gave it](far-load-is-left-under-its-limit.md)
 - [With fewer islands than hosts, `--spread` made one mesh of all hosts](few-islands-were-spread-over-all-hosts.md)
 - [Feeders with no fault had voltage estimates apart, and were called `held`](few-links-kept-the-voltage-estimates-apart.md)
+- [A sweep aborted under `ulimit -v`](figures-aborted-under-an-address-limit.md)
 - [Under `ulimit -f`, a live run failed with "File too large" and no cause](file-size-limit-is-not-named.md)
 - [A forger that was left out all through its forgery "was never marked"](forger-left-out-in-time-is-called-never-marked.md)
+- [A folder of format 1 without its claims seemed whole](format-1-without-its-claims-seemed-whole.md)
 - [A frozen Dask scheduler stalled a sweep for good](frozen-dask-scheduler-stalls-a-sweep.md)
 - [A run whose controllers stood still for 86% of it was "judged in 100%" and "live in real time"](frozen-run-is-real-time-and-fully-judged.md)
 - [A guest's full disk was recorded as a wanted stop](full-disk-on-a-guest-is-recorded-as-a-wanted-stop.md)
 - [An isolation missed the short breaks of a full disk](full-disk-with-short-breaks-breaks-caught.md)
+- [Gaps falsified the time to an isolation](gaps-falsified-the-time-to-an-isolation.md)
 - [`garbage` sent no wild round number by itself, as that went uncaught](garbage-sent-no-wild-round-alone.md)
 - [A gate passed a run that ended before its test](gate-passes-a-run-that-ended-before-its-attack.md)
 - [A `gather` before a rejoin hid an outdated disk, and the run was called `broken`](gather-before-a-rejoin-hides-an-old-disk.md)
 - [`gather` believed a damaged manifest, and sealed an intact store as altered](gather-blames-a-store-for-a-damaged-manifest.md)
 - [After a kill, `durable` was called broken for isolations that had only been reinstated](gather-calls-reinstated-isolation-lost.md)
+- [`gather NEW DIR` ended in a traceback while the run in `DIR` thinned its logs](gather-crashed-on-logs-that-were-being-thinned.md)
 - [`gather` cut a judged run back to a `stop` that had failed, and deleted its log](gather-cuts-a-judged-run-at-a-failed-stop.md)
 - [`gather NEW_DIR DIR` could not be repeated after it was interrupted](gather-elsewhere-cannot-be-repeated.md)
 - [`gather NEW_DIR DIR` failed if the first island of a virtual run had not begun](gather-elsewhere-needs-island-0.md)
 - [`gather` wrote and deleted through the links in a stranger's folder](gather-follows-symlinks.md)
+- [After "no room", the advised `gather --hosts` filled host 0's disk](gather-hosts-filled-a-disk-that-had-no-room.md)
 - [`gather --hosts` failed on all hosts but one when they shared a file system](gather-hosts-in-a-shared-folder-collides.md)
 - [`gather --hosts` copied a later run's logs into a finished folder](gather-hosts-leaves-another-runs-logs-in-a-folder.md)
+- [On host 0, `gather --hosts --no-tables` tripped over its own lock](gather-hosts-no-tables-tripped-over-its-own-lock.md)
+- [`gather --hosts` passed a missed liar in logs of 0.3.0](gather-hosts-passed-a-missed-liar-in-old-logs.md)
 - [`gather --hosts` recorded a restart that never happened](gather-hosts-turns-a-lost-host-into-a-restart.md)
 - [A `gather` in a guest's own `host-K` barred that host from rejoining](gather-in-a-guests-part-bars-its-rejoin.md)
 - [After one `gather` in mid-run, host 0 was refused whenever no other host answered at once](gather-in-between-bars-a-later-rejoin.md)
 - [`gather NEW PART...` refused the hosts' own `--out` folders](gather-into-a-new-folder-is-refused.md)
+- [With a damaged manifest, `gather --island` deleted the other islands' tables](gather-island-deleted-tables-after-damage-to-the-manifest.md)
+- [`gather --island` turned the `held` of a thinned run into inconclusive](gather-island-made-a-thinned-run-inconclusive.md)
 - [`gather` found no run whose only part had been set aside](gather-misses-a-lone-earlier-folder.md)
 - [`gather` silently never added the log of a host that had left in good order and rejoined](gather-never-adds-a-rejoined-hosts-log.md)
+- [`gather --no-tables` and `--island` repeated `held` though a late host's log was broken](gather-no-tables-ignored-a-late-hosts-log.md)
 - [A `gather` in mid-run barred that host from rejoining](gather-on-a-guest-bars-its-rejoin.md)
+- [`gather` overwrote the only verdict that covered the thinned rounds](gather-overwrote-the-whole-verdict-of-a-thinned-run.md)
+- [`gather` exited with 0 and made no tables if a kept log was damaged](gather-passed-though-a-kept-log-was-damaged.md)
 - [`gather` refused a host's folder that held a later run's part beside the wanted one](gather-refuses-a-part-that-a-later-run-has-used.md)
 - [After a `gather` and a rejoin, a store with one torn page was replaced by its old copy](gather-rolls-back-a-torn-store-after-a-rejoin.md)
 - [`gather` said that whole logs lacked segments, for a stored run with a rejoin](gather-says-that-whole-logs-lack-segments.md)
 - [`gather runs/*` overwrote a killed run's only stores with another run's](gather-takes-another-runs-stores.md)
+- [`gather` replaced a sound table by a backup's damaged copy](gather-took-a-damaged-span-over-a-sound-one.md)
 - [`gather` emptied a finished run that lacked one table](gather-wipes-a-finished-run.md)
 - [`gather` on the wrong folder deleted the user's files, and then said that it had written nothing](gather-wrecks-a-folder-that-is-no-run.md)
 - [A sweep could not resume beside a frozen class of attrs, a model of pydantic, or loguru's logger](generated-code-bars-resuming.md)
@@ -333,11 +436,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [One bad bit in host 0's log left the run inconclusive, though a guest had the copy](host-0-did-not-fetch-its-bad-segment-again.md)
+- [Hosts ran different builds of a program](hosts-ran-different-builds-of-a-program.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
+- [Hosts without their plant read messages of later rounds, and sound runs were `broken`](hosts-without-their-plant-read-the-future.md)
 - [`spoof` with a voltage of 1,000 ended the run with a traceback](huge-spoof-crashes-the-run.md)
 - [Under an ignored SIGCHLD, a plug-in failed and a killed keeper passed for a finished one](ignored-sigchld-hides-a-dead-keeper.md)
 - [An option of `inf` ended a run whose parts host 0 started](infinite-option-fails-on-started-hosts.md)
+- [`inject` and `stop` hung on a suspended run, and were obeyed after Ctrl-C](inject-and-stop-hung-on-a-suspended-run.md)
+- [`inject` confirmed an event whose rounds were over](inject-confirmed-an-event-that-was-over.md)
 - [`inject` was confirmed before another host had it, though all answered](inject-was-confirmed-on-a-stale-connection.md)
 - [An injected crash or pause that never reached its host made the run inconclusive](injected-crash-in-a-partition-is-inconclusive.md)
 - [In a scenario with many events, an injected event began after its recorded round](injected-cut-starts-late-in-a-long-scenario.md)
@@ -348,10 +455,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Unix times under `timestamp_15min` were read as minutes](interval-in-a-time-heading-is-taken-for-its-unit.md)
 - [A liar that all its neighbors isolated was reported as out of reach](isolated-liar-called-out-of-reach.md)
 - [A node that all its neighbors had isolated was counted as `uncaught`](isolated-node-is-counted-as-uncaught.md)
+- [Isolating a node with an attacked actuator broke `caught`](isolating-an-attacked-actuator-broke-caught.md)
 - [An isolation made within 50 rounds after a reinstatement could be lost unseen](isolation-after-an-order-is-never-checked.md)
 - [A way to the plant that jittered, or took just under 2.5 rounds, gave a false `broken`](jittery-way-to-a-plant-is-called-broken.md)
 - [The judge said nothing if an isolation was lost within 50 rounds of being made](judge-misses-an-isolation-lost-soon-after-it-was-heard.md)
 - [A refusal's JUnit file blocked the corrected command](junit-blocks-the-run-folder.md)
+- [The JUnit file failed a bound that the gate left open](junit-failed-an-inconclusive-gate.md)
 - [`--junit` overwrote any file that began with `<`](junit-overwrites-html.md)
 - [A green JUnit file outlived a refused command](junit-stays-green-after-a-refused-command.md)
 - [A job that was refused for `ulimit -v` left an earlier green JUnit file](junit-stays-green-after-a-refused-limit.md)
@@ -399,14 +508,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Mass slander delayed leaving out a true liar](mass-slander-delays-an-exclusion.md)
 - [Meters in a minority kept their share estimates apart](meters-in-a-minority-ignore-their-error.md)
 - [With `time_format = "%M:%S"`, minute 24 was read as the next day](minute-24-is-taken-for-midnight.md)
+- [`00:01.5` was read as 60.5 s, and `disabled = on` as in service](minutes-and-seconds-were-read-as-hours.md)
 - [A host that missed a `stop`, and then met a scheduled lossy crash, gave a false `broken`](missed-stop-and-a-later-lossy-crash-break-durable.md)
 - [Three more tables with one plain reading were refused](more-tables-that-the-release-read-are-refused.md)
 - [With `step_s`, most tables with the newest row first still ran backward](most-newest-first-tables-still-ran-backward.md)
 - [Any `multiply` silenced the check of a heading's unit](multiply-hides-a-headings-unit.md)
 - [Naming a bus's column dropped another, and made a row of units count for nothing](named-column-drops-other-units.md)
+- [Native calls hid their failures](native-calls-hid-their-failures.md)
 - [A new run ran no round, and returned the previous run's verdict](new-run-returns-the-old-runs-verdict.md)
 - [The next run continued the last one, if a guest had left that before its end](next-run-continues-the-last-one-after-a-guest-left.md)
 - [Old versions of NumPy and PyArrow were accepted, and crashed after the work was done](no-lower-bounds.md)
+- [After `--no-tables`, the advice named a destroyed host and not its backups](no-tables-named-a-dead-host-as-the-keeper-of-its-log.md)
 - [With noisy or coarse ammeters, the share estimates of a quiet island parted](noisy-ammeters-part-the-estimates.md)
 - [A process went on running the old version of a module, if its package had native code](old-code-beside-native-code.md)
 - [A host that was restored from a snapshot was called `broken`, if a crash event had wiped its stores in between](old-disk-after-a-wiping-crash-is-called-broken.md)
@@ -415,6 +527,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Host 0 on an outdated disk gave an event's number out twice, and a sound run was `broken`](old-host-0-reuses-an-event-number.md)
 - [One step to nearly full load kept an island in a sag for 50 rounds](one-heavy-step-sags-without-a-cause.md)
 - [At a fixed pace, one wait of 11 rounds for a core made a run inconclusive](one-long-wait-at-a-fixed-pace.md)
+- [One missed answer of a rig, before round 0, was bad input](one-missed-answer-of-a-rig-was-bad-input.md)
 - [One store that was set back gave `disk=old` for its whole host](one-old-store-made-its-whole-host-old.md)
 - [A pause of one round in a forgery switched `caught` off](one-round-gap-still-voids-a-forgers-duty.md)
 - [One round outside the assumptions switched `caught` off for a liar for good](one-round-outside-assumptions-voids-caught.md)
@@ -429,6 +542,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Code that overran one round in eight was called real time](overruns-were-called-real-time.md)
 - [A bus table far past the limit was read whole before it was refused](oversize-table-memory.md)
 - [Some of the user's own modules were taken for libraries](own-modules-were-taken-for-libraries.md)
+- [Pages left runs, variants and incidents out in silence](pages-left-things-out-in-silence.md)
 - [The report and the live page showed things that the records do not say](pages-mislead.md)
 - [A line that only a pandapower switch opens stayed closed](pandapower-switch-is-ignored.md)
 - [A Parquet profile with a column of bytes ended in a traceback](parquet-bytes-traceback.md)
@@ -443,11 +557,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A plug-in that popped an option got it on one node, or on none](plugin-options-are-shared.md)
 - [An attack's `Options` with postponed annotations crashed the run](plugin-options-future-annotations.md)
 - [Over ssh, a plug-in that printed ended the run as soon as host 0 died](plugin-print-ends-the-run-when-host-0-dies.md)
+- [A plug-in with its own `prepare` turned off the proof of a replay](prepare-turned-off-the-replay-proof.md)
 - [A path with `..` was looked for beside a link, not beside its target](program-path-through-symlink.md)
+- [`progress.broken` was never called for a break in a run's last rounds](progress-missed-the-last-breaks.md)
+- [Prometheus saw no increase at the first fault or mark of a kind](prometheus-missed-the-first-fault.md)
 - [While most converters were at a limit, an honest island swung by 4% for good](pv-at-night-makes-the-island-swing.md)
+- [With dynamics, PV drove a grid of 750 V to 13,900 V](pv-drove-a-dynamic-grid-to-kilovolts.md)
+- [PV gave more than the sun had, and held a swell for good](pv-was-a-fixed-current.md)
 - [A host that rejoined quickly was said to have run while it was dead](quick-rejoin-is-called-lost-rows.md)
 - [With long rounds, a host that rejoined at once made the run inconclusive](quick-rejoin-with-long-rounds-is-inconclusive.md)
 - [`range` was not judged for 60 rounds after the assumptions returned, and an estimate needed 30](range-rests-too-long-after-the-assumptions-return.md)
+- [`Run.table` gave a damaged table short, and `compare` passed over what it could not read](readers-passed-over-damage.md)
 - [Healthy readings ran out on long, slow paths, and liars drew the voltage out of `range`](readings-run-out-on-slow-paths.md)
 - [Real packet loss between hosts gave a false `broken` for `caught`](real-packet-loss-gives-false-broken-caught.md)
 - [A refused host 0 left its `scenario.toml` behind, now and then](refused-host-0-leaves-its-scenario.md)
@@ -496,7 +616,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Runs in two threads undid each other's globals](runs-in-two-threads-mix-their-plug-ins.md)
 - [A sag that the controllers made was excused as `overload`](sag-is-excused-as-overload.md)
 - [With the same `--timeout` on every host, a host's log was never collected](same-timeout-on-all-hosts-gives-a-false-all-clear.md)
+- [`gather --island` and a second `verify --outside` dropped saved faults](saved-outside-faults-were-dropped.md)
 - [`scaling` left a resistive load as it was](scaling-skips-load-ohm.md)
+- [`screen` accused ideal sensors in a run's own export](screen-accused-ideal-sensors.md)
+- [`screen` took gaps and marks for readings](screen-read-gaps-as-readings.md)
+- [`screen` cut names short, and refused plain headings](screen-split-headings-blindly.md)
+- [`screen` misjudged slow, mixed and coarse clocks](screen-took-one-rate-for-all.md)
+- [`screen` misjudged rounded readings](screen-took-one-resolution-for-all.md)
 - [A loaded island never left its start-up sag](screened-never-leaves-start-up-sag.md)
 - [`sweep` and `attack` on a rig's scenario gave 3, not 2](searches-on-a-rig-give-3.md)
 - [A second `gather` replaced good tables with smaller ones after a log was damaged](second-gather-destroys-intact-tables.md)
@@ -517,6 +643,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The test of a closed terminal hung under `nohup`](sighup-test-hangs-under-nohup.md)
 - [A crash, kill or stop of a controller whose disk hung made the run inconclusive](signals-on-a-hung-disk-are-inconclusive.md)
 - [A few skipped rounds hid a slow sync, and `caught` was falsely broken](skipped-rounds-hid-a-slow-sync.md)
+- [Slander kept a wiped node from getting its isolation back in time](slander-delayed-a-wiped-nodes-isolation.md)
 - [Slow code in a thread or a child passed for real time](slow-code-hid-in-the-background.md)
 - [Slow code just after a freeze passed for the thaw](slow-code-passes-for-a-thaw.md)
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
@@ -564,20 +691,35 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Five tests hoped for a prompt machine or a free port](tests-hoped-for-a-prompt-machine.md)
 - [`fg`, a minute after the run's planned end, could give "the simulator failed"](thaw-after-the-end-is-a-simulator-failure.md)
 - [The advice for some times did not work](the-advice-for-times-did-not-work.md)
+- [The `gather` that a run on several hosts advised was refused](the-advised-gather-for-several-hosts-was-refused.md)
+- [The advised `ulimit -u` left out the processes for restarts](the-advised-process-limit-left-out-spares.md)
 - [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
+- [The CPU figure left out a program's CPU, so a gate on it passed any firmware](the-cpu-figure-left-out-programs.md)
+- [The feed dropped a second fault of one kind, node and round](the-feed-dropped-a-second-fault-of-a-kind.md)
+- [After a rejoin, the feed told of planned faults that never began](the-feed-told-of-faults-that-never-began.md)
+- [The fuzzer broke an ammeter that a meter does not have](the-fuzzer-broke-a-meters-ammeter.md)
 - [The test of a launcher's growth counted a backup's connections](the-growth-test-counted-a-backups-connections.md)
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
+- [The live page announced a hijack again, and a report hid the attacked island](the-live-page-announced-a-hijack-again.md)
 - [The live page did not count a hijacked node that nobody hears as silent](the-live-page-did-not-count-a-cut-liar-as-silent.md)
+- [The live page lifted an isolation that no neighbor had](the-live-page-lifted-what-nobody-had.md)
+- [`message.reference` followed a broken sensor](the-reference-followed-a-broken-sensor.md)
 - [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
+- [The running judge read rounds that it no longer had](the-running-judge-read-rounds-that-it-lacked.md)
+- [On busy cores the judge starved, and `--fail-fast` came late](the-running-judge-starved-on-busy-cores.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
 - [The test of a launcher's growth had a race](the-test-of-a-launchers-growth-had-a-race.md)
 - [Thinning let a failed gate pass, and hid slow code](thinning-gave-false-passes.md)
+- [Thinning turned `stale` from `not_exercised` into `held`](thinning-turned-an-untested-stale-into-held.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
+- [Time did not wait for restarts, so a periodic crash got no verdict](time-did-not-wait-for-restarts.md)
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
 - [`--timeout` did not stop a slow or hung program on the virtual engine](timeout-ignores-hung-program.md)
 - [Times without a year lost their weekdays and their summer time](times-without-a-year-lost-days-and-summer-time.md)
 - [With `step_s`, a title above a header of numbered buses was refused, and no key settled it](title-above-a-numbered-bus-is-refused.md)
+- [Too many bursts were refused only after a minute](too-many-bursts-were-refused-late.md)
+- [`study`, `compare` and the charts ignored peaks, and `compare` counted a cut list](tools-ignored-peaks.md)
 - [Two live tests passed by a hair, and could fail on a fast and quiet machine](two-live-tests-passed-by-a-hair.md)
 - [Two plug-ins of one run got one another's helper](two-plug-ins-shared-a-helpers-name.md)
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
@@ -591,6 +733,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An unsafe grid was `inconclusive` if a plug-in had failed earlier on another island](unsafe-grid-struck-out-by-another-islands-failure.md)
 - [`gather --hosts` dropped the stores of a 0.2.0 host that had restarted](upgrade-drops-stores-of-a-restarted-host.md)
 - [The verdict said "policy screened" of a run in which every controller ran `trim`](verdict-names-a-policy-that-did-not-run.md)
+- [`verify` and `report` crashed on a folder of format 2 with a damaged `faults.parquet`](verify-crashed-on-damaged-faults-of-format-2.md)
+- [`verify` said that its verdict matched an empty `summary.json`](verify-matched-an-empty-summary.md)
+- [`verify` and `gate` passed an open-ended run whose own gate had failed](verify-passed-a-gate-whose-profile-was-cut-short.md)
+- [`verify` saw "no records" in a folder of logs](verify-saw-no-records-in-a-folder-of-logs.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
 - [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
 - [The number of workers ignored a CPU quota](workers-ignore-a-cpu-quota.md)
