@@ -39,6 +39,12 @@ def test_it_restores_the_mean_and_shares_the_load_with_no_alarm(policy):
     assert (run.verdict.false_alarms, run.verdict.settling.unsettled) == (0, 0)
 
 
+@pytest.mark.parametrize("round_ms", [25, 100])
+def test_its_default_gains_suit_a_longer_round(round_ms):
+    run = ring("cooperative", round_ms=round_ms)
+    assert abs(last(run, "voltage").mean() - 1) < 0.01 and np.ptp(last(run, "share")) < 0.02
+
+
 def test_a_meters_voltage_is_not_in_the_mean():
     buses = [{"name": name, "rating_kw": 50} for name in "ab"] + [{"name": "far", "load_kw": 40}]
     island = {

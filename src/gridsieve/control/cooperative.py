@@ -19,6 +19,7 @@ GAINS: Final = {
     "share_p": 0.018,  # this and the next are times the droop
     "share_i": 56.0,
 }
+_TUNED_ROUND_MS: Final = 10.0  # in a longer round, steps of those rates would overshoot
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)
@@ -31,7 +32,9 @@ class Cooperative(Baseline):
 
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
-        gains, seconds, droop = GAINS | options, site.round_ms / 1000, site.make.droop
+        slower = min(_TUNED_ROUND_MS / site.round_ms, 1.0)
+        rates = {name: gain * slower for name, gain in GAINS.items() if not name.endswith("_p")}
+        gains, seconds, droop = GAINS | rates | options, site.round_ms / 1000, site.make.droop
         self.weights = vec[float]([1.0] * site.grid.size)  # of each neighbor, by its index
         self._observer = float(gains["observer"]) * seconds
         self._leak = float(gains["leak"]) * seconds
