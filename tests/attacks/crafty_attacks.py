@@ -3,9 +3,10 @@
 from struct import pack
 
 from gridsieve.attacks.attack import Attack, fit
+from gridsieve.attacks.readings import Signer
 from gridsieve.attacks.slander import Slander
 from gridsieve.control.message import JOINING
-from gridsieve.control.readings.reading import sign_reading
+from gridsieve.control.readings.reading import FROZEN, sign_reading
 from gridsieve.control.wire.packet import sender_of
 
 _LEAK = b"my key: "
@@ -107,3 +108,26 @@ class Hoarder(Attack):
             packet.records = pack("<HHB", 1, 0, 0) + b"".join(map(bytes.__add__, heads, pieces[:2]))
         fit(packet)
         return [self.seal(slot, packet), *draw.sample(self.datagrams, min(2, len(self.datagrams)))]
+
+
+class Malingerer(Attack):
+    """Signs a voltage that is ``by`` too high, and a full disk that a low mean would suit."""
+
+    def start(self):
+        self.signer, self.turns = Signer(self), set()
+
+    def plan(self, truth):
+        site, board, date = self.site, self.controller.own.board, truth.sensed_at
+        if (turn := site.grid.turn(site.index, date) + 3) in self.turns:
+            return
+        self.turns.add(turn)
+        voltages = [entry.voltage for entry in board.entries]
+        voltages[site.index] = voltage = truth.voltage + self.options["by"]
+        excess = sum(voltages) / len(voltages) - 0.9905
+        share = board.median_share - excess / site.make.gains.spans[site.index]
+        drops = self.controller.links.flooding.drops() | FROZEN
+        head = self.keys.signing, site.grid, site.index, 0, turn, date
+        self.signer.hand_in([sign_reading(*head, voltage, share, (), drops)])
+
+    def tamper(self, slot, packet):
+        self.signer.swap(packet)
