@@ -9,6 +9,10 @@ from msgspec.structs import replace
 from scipy.stats import mannwhitneyu
 
 import gridsieve
+from gridsieve import sweep
+from gridsieve.judge.promises.safe import listed
+from gridsieve.judge.verdict import Incident
+from gridsieve.judge.words import kwh
 from gridsieve.records.rounding import STEP
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export import export
@@ -150,3 +154,28 @@ def test_a_sweep_ends_well_under_a_limit_on_addresses(shell):
 def test_a_sweeps_page_says_what_its_figures_leave_out(shell):
     shell("sweep", "small.toml", "--seeds", 2, "--policy", "average", "--out", "s", expect=1)
     assert "of 2 runs, 2 broke a promise" in (shell.folder / "s/figures/index.html").read_text()
+
+
+def test_the_greatest_overload_in_amperes_is_listed_among_any_number():
+    keys = {"island": "a", "what": "share", "until": 0, "seconds": 1, "volts": None, "cause": None}
+    small = Incident(node="a/0", round=0, worst=2, limit=1, amperes=20, breaks=True, **keys)
+    large = replace(small, node="a/1", worst=1.1, amperes=1100)
+    assert large in listed([*(replace(small, round=at) for at in range(400)), large])
+
+
+def test_export_says_how_many_rounds_were_thinned(shell):
+    scenario = site(rounds=6000, disk_budget_gb=1e-4)
+    gridsieve.run(scenario, shell.folder / "r", engine="virtual", workers=1, report=False)
+    said = shell("export", "r").stderr
+    kept = pd.read_parquet(shell.folder / "r/export/labelled.parquet").dropna(subset="status")
+    assert f"Left out: {6000 - kept['round'].nunique():,} island-rounds" in said
+
+
+def test_a_sweep_beyond_the_last_seed_is_refused(tmp_path):
+    with pytest.raises(gridsieve.InputError, match="the last seed"):
+        sweep.run("four-bus", tmp_path / "s", seeds=2, overrides={"seed": 2**63 - 1, "rounds": 20})
+    assert not (tmp_path / "s").exists()
+
+
+def test_an_energy_that_rounds_to_nothing_has_no_minus():
+    assert kwh(-1e-9) == "0.0000 kWh"

@@ -75,6 +75,8 @@ def export(folder: Path, out: Path | None, csv: bool, run_code: bool) -> Answer:
         files = dataset.export(folder, out, csv=csv, run_code=run_code)
     else:
         files = export.export(folder, out, csv=csv)
+        if thinned := export.thinned_rounds(folder):
+            terminal.note(f"Left out: {thinned:,} island-rounds that the budget of disk thinned.")
     return Answer({"files": files}, "\n".join(f"Wrote {file}" for file in files))
 
 

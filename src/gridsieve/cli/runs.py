@@ -131,9 +131,10 @@ def run(
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options, may_wait=True)
     fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
-    page = (
-        _serve(out, engine, watch_port) if watch and not (machines and machines.is_guest) else None
-    )
+    if watch and machines and machines.is_guest:
+        terminal.note("Only host 0 serves the page of --watch.")
+        watch = False
+    page = _serve(out, engine, watch_port) if watch else None
     stop: BaseException | None = None
     judging = click.get_current_context().with_resource(ExitStack())
     bar = RunBar(scenario, engine, fed)

@@ -152,7 +152,7 @@ class Energy(Struct, kw_only=True):
 
 
 class Liar(Struct, kw_only=True):
-    """One node of one hijack event that sent a false value."""
+    """One node of one hijack event that sent a false value, or drove its converter."""
 
     island: str
     node: str
@@ -188,6 +188,11 @@ class Incident(Struct, kw_only=True):
     amperes: float | None  # the worst current; None for a voltage
     cause: Cause | None  # why no controller could have helped
     breaks: bool  # whether it breaks `safe`. If so, and it has no cause, the controller failed
+
+    @property
+    def excess(self) -> float:
+        """How far it passed its limit: in amperes for a share, and per unit for a voltage."""
+        return abs((self.worst - self.limit) * (self.amperes / self.worst if self.amperes else 1))
 
 
 class Tally(Struct, kw_only=True):

@@ -401,7 +401,7 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     """What a scenario says about all of its islands."""
 
     name: str = "scenario"
-    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
+    seed: Annotated[int, Meta(ge=0, le=limits.SEED)] = 1
     rounds: Span = 1000
     open_ended: bool = False  # the run is meant to be stopped by hand; `rounds` is only its limit
     round_ms: Annotated[float, Meta(ge=0.01, le=60_000)] = 10.0

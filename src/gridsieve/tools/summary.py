@@ -56,9 +56,12 @@ def gravest_hijacks(verdict: Verdict) -> list[Liar]:
 
 
 def gravest_incidents(verdict: Verdict) -> list[Incident]:
-    return sorted(
-        verdict.incidents, key=lambda one: (not one.breaks, bool(one.cause), -one.seconds)
-    )
+    """Within a kind, by how far each passed its limit, times how long."""
+
+    def rank(one: Incident) -> tuple[bool, bool, float]:
+        return not one.breaks, bool(one.cause), -abs(one.worst - one.limit) * one.seconds
+
+    return sorted(verdict.incidents, key=rank)
 
 
 def rounds_covered(promise: str, margin: Margin) -> str:

@@ -100,3 +100,34 @@ def test_names_stay_text(tmp_path, visit):
         for text in ElementTree.parse(path).getroot().itertext()
     ]
     assert {"{{7*7}}", "<!--", "<b>"} <= set(texts)
+
+
+DRAWN = """(chart, type) => {
+  const all = (one) => [one, ...(one.items ?? []).flatMap(all)];
+  const [[x, y], { left, top }] = [chart.view.origin(), chart.view.padding()];
+  const box = chart.querySelector("canvas").getBoundingClientRect();
+  return all(chart.view.scenegraph().root)
+    .filter((one) => one.mark?.marktype === type && one.datum?.what?.startsWith("crash"))
+    .map(({ bounds }) => [box.x + x + left + bounds.x1, box.y + y + top + bounds.y1]);
+}"""
+
+
+def test_an_event_that_has_ended_leaves_no_label_in_a_later_span(tmp_path, visit):
+    crash = {"at": 20, "until": 40, "do": "crash", "nodes": ["isle/c"]}
+    charts = visit(run(tmp_path / "run", crash).report()).locator(".charts")
+    assert len(charts.evaluate(DRAWN, "text")) == 1
+    charts.evaluate("async it => { await it.view.signal('span', [100, 299]).runAsync() }")
+    assert not charts.evaluate(DRAWN, "text")
+
+
+def test_a_drag_along_a_nodes_event_does_not_pick_that_node(tmp_path, visit):
+    page = visit(run(tmp_path / "run", {"at": 20, "do": "crash", "nodes": ["isle/c"]}).report())
+    page.locator(".charts").evaluate("it => it.scrollIntoView({ behavior: 'instant' })")
+    ((left, top),) = page.locator(".charts").evaluate(DRAWN, "rect")
+    page.mouse.move(left + 200, top + 5)
+    page.mouse.down()
+    page.mouse.move(left + 300, top + 5)
+    page.mouse.up()
+    assert signal(page, "span")[0] > 50 and signal(page, "picked") != "isle/c"
+    page.mouse.click(left + 250, top + 5)
+    expect(page.locator("[name=node]")).to_have_value("isle/c")

@@ -321,3 +321,21 @@ def test_a_false_isolation_is_no_altered_evidence(tmp_path):
     result = api.run(plan, tmp_path / "run", engine="virtual", report=False)
     assert result.verdict.false_isolations
     assert "Evidence was altered" not in words_of(result)
+
+
+def test_the_first_screen_has_the_worst_place_and_all_the_unsafe_time(tmp_path):
+    islands = [{"name": name, "controllers": 4, "degree": 3} for name in ("mild", "collapse")]
+    load = {"do": "load", "island": "mild"}
+    trip = {"at": 900, "until": 1300, "do": "trip", "nodes": [f"collapse/{n}" for n in range(3)]}
+    events = load | {"at": 300, "scale": 2.06}, load | {"at": 800, "scale": 1}, trip
+    result = run(tmp_path / "run", *events, rounds=1500, islands=islands)
+    assert "The gravest incident collapse/" in (words := words_of(result))
+    assert f"over the islands {result.verdict.harm.unsafe_rounds / 100:.2f} s" in words
+
+
+def test_a_promise_that_was_not_put_to_the_test_has_no_margin(tmp_path):
+    result = run(tmp_path / "run", rounds=400)
+    finding = result.verdict.findings["agreement"]
+    assert f"{finding.margin.clause} in the quiet round" in words_of(result)
+    finding.status = "not_exercised"
+    assert f"{finding.margin.clause} in the quiet round" not in words_of(result)

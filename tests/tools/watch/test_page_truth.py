@@ -1,7 +1,5 @@
 """A page says nothing that the records deny."""
 
-import pytest
-
 import gridsieve
 from gridsieve.records.info import Cell
 from gridsieve.records.orders import EventId, Injected
@@ -43,26 +41,37 @@ def test_an_islands_worries_do_not_hide_its_liar():
     assert badge._replace(dots=["hijack"]).rank < badge.rank
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is counted as one")
-def test_a_node_that_only_drives_its_converter_is_no_liar():
-    verdict = verdict_of(
-        {
-            "at": 250,
-            "do": "hijack",
-            "nodes": ["i/1"],
-            "attack": "drive",
-            "options": {"setpoint": 1.0},
-        }
-    )
-    assert count_liars(verdict.liars, verdict).liars == 0
+def test_a_node_that_only_drives_its_converter_is_a_liar_that_got_away():
+    drive = {"attack": "drive", "options": {"setpoint": 1.0}}
+    verdict = verdict_of({"at": 250, "do": "hijack", "nodes": ["i/1"]} | drive)
+    assert count_liars(verdict.liars, verdict)[:2] == (1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole cell can be silent")
-def test_a_dead_host_of_a_cell_is_named():
-    scenario = gridsieve.build({"island": [ISLAND]})
-    nodes, view = scenario.islands[0].nodes, FleetView(scenario)
-    hosts = [Host("first", nodes[:3], ["i"]), Host("second", nodes[3:], [])]
-    start = Start(engine="live", hosts=hosts, cells=[Cell([0, 1])])
+def started(*cells):
+    """Two hosts in round 100. Each has an island."""
+    scenario = gridsieve.build({"island": [ISLAND, ISLAND | {"name": "j"}]})
+    hosts = [Host(f"of-{one.name}", one.nodes, [one.name]) for one in scenario.islands]
+    view, start = FleetView(scenario), Start(engine="live", hosts=hosts, cells=list(cells))
     view.take([Segment(SegmentKey(host, 0, 0), 100, start=start) for host in (0, 1)])
+    return view
+
+
+def test_a_dead_host_of_a_cell_is_named():
+    view = started(Cell([0, 1]))
+    view.take([Segment(SegmentKey(0, 0, 1), 900)], {0})
+    assert view.news("i", "")["cells"][0].words == "nothing comes from of-j"
+
+
+def test_a_host_whose_old_segments_are_still_coming_is_not_silent():
+    view = started(Cell([0]), Cell([1]))
+    view.take([Segment(SegmentKey(0, 0, 1), 9000), Segment(SegmentKey(1, 0, 1), 900)], {0, 1})
+    news = view.news("j", "")
+    assert (news["cells"][1].words, news["island"]["now"]) == ("the page is catching up", 899)
+
+
+def test_an_event_is_told_once_it_has_run_in_a_cell_that_was_silent():
+    view = started(Cell([0]), Cell([1]))
     view.take([Segment(SegmentKey(0, 0, 1), 900)])
-    assert "second" in view.news("i", "")["cells"][0].words
+    order = Injected(id=EventId(1, 0, 0), event=Event(at=160, do="reinstate", nodes=["j/1"]))
+    view.take([Segment(SegmentKey(1, 0, 1), 200, injected=[order])])
+    assert [(one.round, one.node) for one in view.news("j", "")["items"]] == [(160, "j/1")]

@@ -251,3 +251,16 @@ def test_a_mark_that_is_lifted_raises_no_alarm():
     view.ran(Ran(island=0, nodes=[0, 1, 2, 3], first=410, until=425))
     view.advance(425, [[411, observer, 1, 0, "trusted", "in order", 0] for observer in (0, 2, 3)])
     assert [(item.round, item.kind) for item in feed] == [(50, "faulty")]
+
+
+def test_no_flood_of_other_lines_pushes_an_isolation_out_of_the_feed(monkeypatch):
+    lie = {"at": 20, "do": "hijack", "nodes": ["i/1"], "attack": "constant", "share": 0.0}
+    loads = [{"at": at, "do": "load", "nodes": ["i/2"], "scale": 1.0} for at in range(100, 300)]
+    kinds = [item.kind for item in news_of(monkeypatch, lie, *loads)["items"]]
+    assert (kinds.count("hijacked"), kinds.count("event")) == (1, 80)
+
+
+def test_an_isolation_does_not_hide_that_the_rest_is_down(monkeypatch):
+    lie = {"at": 20, "do": "hijack", "nodes": ["i/1"], "attack": "constant", "share": 0.0}
+    crash = {"at": 100, "do": "crash", "nodes": ["i/0", "i/2", "i/3"]}
+    assert news_of(monkeypatch, lie, crash)["tiles"][0].words == "1 isolated, 3 silent"

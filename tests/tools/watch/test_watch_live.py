@@ -19,8 +19,8 @@ HIJACK = '{ do = "hijack", nodes = ["i-1/2"], attack = "%s", share = 0.2 }'
 
 
 @contextmanager
-def watched(shell, out="r", *more):
-    (shell.folder / "fleet.toml").write_text(FLEET)
+def watched(shell, out="r", *more, fleet=FLEET):
+    (shell.folder / "fleet.toml").write_text(fleet)
     with shell.start(
         "run", "fleet.toml", "--out", out, "--watch", "--open-ended", *more
     ) as process:

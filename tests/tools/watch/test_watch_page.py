@@ -6,7 +6,7 @@ import signal
 import pytest
 from machine_share import free_port
 from playwright.sync_api import expect
-from test_watch_live import watched
+from test_watch_live import FLEET, watched
 
 from gridsieve.engine.live import operator
 from gridsieve.scenario import read_resolved
@@ -140,3 +140,37 @@ def test_a_slow_tab_gets_the_verdict_and_then_the_next_run(shell, tabs):
     with watched(shell, "next", *port) as (_, address):
         slow.goto(address)
         expect(slow.locator("h1")).to_have_text("Live")
+
+
+def test_a_tile_with_a_long_name_shows_that_its_nodes_are_down(shell, tabs):
+    name = "a-name-of-19-letters"
+    crash = f'[[event]]\nat = 5\ndo = "crash"\nnodes = ["{name}-1/0"]\n'
+    with watched(shell, fleet=FLEET.replace('"i"', f'"{name}"') + crash) as (_, address):
+        tile = opened(tabs, address, f"{name}-0/2").locator(".tile").last
+        expect(words := tile.locator("small")).to_have_text("1 silent")
+        assert words.evaluate("it => it.clientWidth > 20 && it.scrollWidth <= it.clientWidth")
+        edge = tile.evaluate("it => getComputedStyle(it).getPropertyValue('--edge')")
+        _, green, blue = bytes.fromhex(edge[1:])
+        assert green <= blue
+
+
+def test_find_takes_a_part_of_a_name_and_says_if_there_is_none(shell, tabs):
+    with watched(shell) as (_, address):
+        page = opened(tabs, address)
+        (find := page.locator("#find")).evaluate("it => it.hidden = false")
+        find.fill("nowhere")
+        find.press("Enter")
+        assert "No island" in find.evaluate("it => it.validationMessage")
+        find.fill("-1")
+        find.press("Enter")
+        expect(page.locator("#viewer")).to_have_attribute("data-island", "i-1")
+
+
+def test_evidence_for_a_round_of_5000_digits_is_refused(shell, tabs):
+    with watched(shell) as (_, address):
+        site, token = address.split("#")
+        answer = opened(tabs, address).request.get(
+            f"{site}evidence?node=i-0/2&round={'9' * 5000}",
+            headers={"Authorization": f"Bearer {token}"},
+        )
+        assert answer.status == 400

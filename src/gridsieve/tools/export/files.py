@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 
 from gridsieve.errors import SimulatorError
 from gridsieve.judge import outside, tables
+from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.tables import reader
 from gridsieve.system import folders, workers
@@ -57,6 +58,13 @@ def export(folder: Path | str, out: Path | str, *, csv: bool = False) -> list[Pa
         list(workers.each(operator.call, jobs, min(workers.cores(), _PROCESSES)))
         folders.sync_path(out)
     return [*sheets, *labelled, scenario, *(out / name for name in beside)]
+
+
+def thinned_rounds(folder: Path) -> int:
+    """Those that the data set lacks for a budget of disk, summed over the islands."""
+    run = saved_info(folder.expanduser())
+    spans = run.thinned.values() if run else ()
+    return sum(until - first for own in spans for first, until in own)
 
 
 def _convert(table: Path, sheet: Path) -> None:

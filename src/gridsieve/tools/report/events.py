@@ -55,9 +55,10 @@ def _until(hit: ArchivedHit, end: int) -> int:
 
 
 def _lane(hits: list[ArchivedHit], end: int) -> Iterator[dict[str, Any]]:
-    """Events of one round share a label, which has room until the next one."""
+    """Events of one round share a label, which lasts while all do, with room until the next."""
     groups = [list(same) for _, same in groupby(hits[:_MOST_IN_A_LANE], lambda hit: hit.round)]
     for same, room in zip(groups, [*(same[0].round for same in groups[1:]), end], strict=False):
+        lasts = min(_until(hit, end) for hit in same)
         for hit in same:
             labelled = hit is same[-1] and hit.do != "load"
             yield {
@@ -67,4 +68,5 @@ def _lane(hits: list[ArchivedHit], end: int) -> Iterator[dict[str, Any]]:
                 "until": _until(hit, end),
                 "label": ", ".join(dict.fromkeys(one.what for one in same)) if labelled else "",
                 "room": room,
+                "lasts": lasts,
             }

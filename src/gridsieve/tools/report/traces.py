@@ -218,7 +218,7 @@ class Traces:
                 "data": {"name": "events"},
                 "transform": [
                     {"calculate": room, "as": "pixels"},
-                    {"filter": f"datum.pixels > 30 && {each} > 15"},
+                    {"filter": f"datum.lasts > span[0] && datum.pixels > 30 && {each} > 15"},
                     {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
                 ],
                 "mark": words | {"clip": True, "limit": {"expr": "datum.pixels"}},

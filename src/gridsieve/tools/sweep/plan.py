@@ -19,7 +19,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins.identity import file_digests, named_data, program_digests, words_in
 from gridsieve.runner.precheck import precheck
-from gridsieve.scenario import Scenario, classes, settings
+from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
@@ -97,6 +97,8 @@ class SweepPlan:
         self.name = scenario.name
         first = self._first_seed
         self.seeds = range(first, first + seeds)
+        if self.seeds[-1] > limits.SEED:
+            raise InputError(f"--seeds {seeds} from {first} passes the last seed, {limits.SEED}")
         spelled = [(key, _spell(values)) for key, values in self.vary.items()]
         session = classes.SESSION if self.with_classes else ""
         self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256, session)

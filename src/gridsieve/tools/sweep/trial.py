@@ -91,11 +91,7 @@ class RunFigures(Struct, kw_only=True):
             for extreme in (judged.harm.voltage_min, judged.harm.voltage_max)
             if extreme is not None
         ]
-        overloads = [
-            abs(incident.amperes * (1 - incident.limit / incident.worst))
-            for incident in verdict.incidents
-            if incident.amperes
-        ]
+        overloads = [incident.excess for incident in verdict.incidents if incident.amperes]
         delays = [delay for delay in detection.delays if delay is not None]
         liars = count_liars(verdict.liars, verdict)
         started_up = bool(errors)  # before that, no limit is judged

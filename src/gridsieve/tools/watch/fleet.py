@@ -1,7 +1,7 @@
 """What the page knows of a run that is going on, kept up from the segments of its log."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Set
 from typing import Any, Final
 
 import msgspec
@@ -17,7 +17,7 @@ from gridsieve.tools.archive import ArchivedHit, describe
 from gridsieve.tools.watch.cells import CellView
 from gridsieve.tools.watch.island import IslandView, Item
 
-_MOST_ITEMS: Final = 80
+_MOST_ITEMS: Final = 80  # of one kind
 
 
 class FleetView:
@@ -37,7 +37,9 @@ class FleetView:
         self._cell_on: dict[int, CellView] = {}  # by host
         self._schedule()
 
-    def take(self, segments: list[Segment]) -> None:
+    def take(self, segments: list[Segment], sending: Set[int] = frozenset()) -> None:
+        """``sending`` are the hosts of which segments have come just now, however old."""
+        logged = {name: cell.logged for name, cell in self._cell_of.items()}
         notes: dict[int, list[list[Any]]] = defaultdict(list)
         injected = {one.id: one for segment in segments for one in segment.injected}
         if new := injected.keys() - self._injected:  # each host reports each
@@ -63,7 +65,8 @@ class FleetView:
                 self._islands[excursion.island].excursions.append(excursion)
             for number, note in glance.marks:
                 notes[number].append(msgspec.json.decode(note))
-        self._advance(notes)
+        self._advance(notes, sending)
+        self._announce(logged)
 
     def news(self, shown: str, drawn: str) -> dict[str, Any]:
         """The whole fleet at a glance, and one island in full."""
@@ -105,24 +108,30 @@ class FleetView:
             self._cell_of |= dict.fromkeys(islands, view)
             self._cell_on |= dict.fromkeys(cell.hosts, view)
 
-    def _advance(self, notes: dict[int, list[list[Any]]]) -> None:
-        now_s, passed = max(cell.logged_s for cell in self._cells), {}
+    def _advance(self, notes: dict[int, list[list[Any]]], sending: Set[int]) -> None:
+        now_s = max(cell.logged_s for cell in self._cells)
         for cell in self._cells:
-            before, furthest = cell.round, cell.furthest
-            cell.advance(now_s)
-            passed[cell] = range(furthest, cell.furthest)
+            before = cell.round
+            cell.advance(now_s, sending)
             for number in cell.islands:
                 if cell.round != before or number in notes:
                     own = sorted(notes.get(number, []), key=lambda note: note[0])
                     self._islands[number].advance(cell.round, own)
-        due = {round for rounds in passed.values() for round in rounds}
+
+    def _announce(self, logged: dict[str, int]) -> None:
+        """Tell of the events since these rounds, by island. No kind of line crowds out another."""
+        passed = {name: range(logged[name], cell.logged) for name, cell in self._cell_of.items()}
+        due = {round for rounds in set(passed.values()) for round in rounds}
         for event in (event for event in self._announced if event.at in due):
-            if named := [bus for bus in event.named if event.at in passed[self._cell(bus)]]:
+            if named := [bus for bus in event.named if event.at in passed[bus.partition("/")[0]]]:
                 first, *others = dict.fromkeys(named)
                 more = f", and at {len(others):,} more" if others else ""
                 self._items.append(Item(event.at, "event", first, describe(event) + more))
         self._items.sort(key=lambda item: item.round - self._cell(item.node).round)
-        del self._items[:-_MOST_ITEMS]
+        kinds = {item.kind for item in self._items}
+        newest = ([one for one in self._items if one.kind == kind][-_MOST_ITEMS:] for kind in kinds)
+        kept = {id(item) for items in newest for item in items}
+        self._items[:] = [item for item in self._items if id(item) in kept]
 
     def _cell(self, bus: str) -> CellView:
         return self._cell_of[bus.partition("/")[0]]

@@ -151,13 +151,15 @@ class IslandView:
         unnoticed = sum(
             self._noticed.get(node, -1) <= self._reinstated.get(node, -1) for node in trusted
         )
+        silent = dots.count("stale") + dots.count("down")
+        also = f", {silent} silent" if silent else ""
         for tone, words, holds in (
             ("broken", "past a limit", any(self._lasts(one) for one in self._incidents.values())),
             ("warned", f"{unnoticed} unnoticed", unnoticed),
             ("warned", f"{len(trusted)} hijacked, trusted again", trusted),
-            ("attacked", f"{isolated} isolated", isolated),
-            ("warned", f"{left_out} left out", left_out),
-            ("faulted", f"{sum(map(bool, dots))} silent", any(dots)),
+            ("attacked", f"{isolated} isolated{also}", isolated),
+            ("warned", f"{left_out} left out{also}", left_out),
+            ("faulted", f"{silent} silent", silent),
             ("faulted", "a link is silent", self._worst),
         ):
             if holds:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import secrets
 import socket
 import sys
@@ -26,6 +27,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import read_resolved
 from gridsieve.tools.charts import pages
 from gridsieve.tools.explain import explain
+from gridsieve.tools.watch import cells
 from gridsieve.tools.watch.fleet import FleetView
 from gridsieve.tools.watch.process import LOOPBACK, Ending, ServerConfig
 
@@ -68,12 +70,15 @@ class PageServer:
             await asyncio.sleep(_POLL_S)
         self._fleet = fleet = FleetView(read_resolved(self._folder / "scenario.toml"))
         feed = operator.Feed(self._folder)
+        heard: dict[int, float] = {}  # by host
         while True:
             since = time.monotonic() - _ABSENT_S
             self._shown = {name: asked for name, asked in self._shown.items() if asked > since}
             if segments := await asyncio.to_thread(feed.poll, fleet.lacking(self._shown)):
-                fleet.take(segments)
-                self._heard = time.monotonic()
+                self._heard = now = time.monotonic()
+                heard = {host: at for host, at in heard.items() if at > now - cells.SILENT_S}
+                heard |= {segment.key.host: now for segment in segments}
+                fleet.take(segments, heard.keys())
                 self._announce()
             await asyncio.sleep(_POLL_S)
 
@@ -134,11 +139,13 @@ class PageServer:
     async def _evidence(self, request: Request) -> Response:
         """``round`` is that of a line in the feed. Without it, the question is about now."""
         node, round = (request.query_params.get(key, "") for key in ("node", "round"))
+        if not re.fullmatch("[0-9]{0,10}", round):
+            raise InputError("round must be a round's number")
         if self._fleet is None:
             raise SimulatorError("the run has not started yet")
         found = await run_in_threadpool(explain, self._folder, node)
         island = self._fleet.island_of(node)
-        asked = island.between_reinstatements(node, int(round) if round.isdecimal() else None)
+        asked = island.between_reinstatements(node, int(round) if round else None)
         words = [
             "\n  ".join([f"{one.observer}, in round {at}: {one.reason}.", *one.words])
             for one in found.isolations

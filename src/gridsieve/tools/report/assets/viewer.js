@@ -121,7 +121,7 @@ class Viewer {
 
   #follow(plots, number) {
     const brush = $(".brush", plots);
-    let from = null;
+    let [from, dragged] = [null, false];
     const round = (event) => {
       const side = this.#sides[number];
       const pixel = event.clientX - plots.getBoundingClientRect().left - this.#pixel(side, this.span[0]);
@@ -139,8 +139,9 @@ class Viewer {
     };
     plots.onpointerup = plots.onpointerleave = (event) => {
       if (!brush.hidden) this.zoom(Math.min(from, round(event)), Math.max(from, round(event)));
-      [from, brush.hidden] = [null, true];
+      [from, dragged, brush.hidden] = [null, !brush.hidden, true];
     };
+    plots.addEventListener("click", (event) => dragged && event.stopPropagation(), true);
     plots.ondblclick = () => this.zoom(0, Infinity);
   }
 

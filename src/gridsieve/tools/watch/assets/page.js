@@ -192,7 +192,7 @@ function end({ status, headline, lines = [], promises = {}, judged = {} }) {
   $("#answer").value = "";
   $("header").className = `is-${status}`;
   $("h1").textContent = headline;
-  $("#lines").textContent = lines.join(" ");
+  $("#lines").textContent = lines.join("\n");
   const pills = Object.entries(promises).map(([name, word]) =>
     make("span", `pill is-${word}`, `${name} ${word.replace("_", " ")}, judged in ${Math.floor(100 * judged[name] + 1e-9)}%`),
   );
@@ -205,7 +205,17 @@ viewer.onpick = (node) => {
 };
 for (const button of $("#actions").querySelectorAll("button[value]")) button.onclick = (click) => act(button.value, click);
 $("#explain").onclick = () => explain(viewer.picked);
-$("#find").oninput = ({ target }) => fleet.tiles.some(([name]) => name === target.value) && !over && go(target.value);
+$("#find").oninput = ({ target }) => {
+  target.setCustomValidity("");
+  if (!over && fleet.tiles.some(([name]) => name === target.value)) go(target.value);
+};
+$("#find").onkeydown = ({ key, target }) => {
+  if (key !== "Enter" || over || fleet.tiles.some(([name]) => name === target.value)) return;
+  const [name] = fleet.tiles.find(([name]) => name.toLowerCase().includes(target.value.trim().toLowerCase())) ?? [];
+  if (name) return go((target.value = name));
+  target.setCustomValidity("No island has this in its name.");
+  target.reportValidity();
+};
 $("#stop").onclick = () => send("stop");
 $("#any button").onclick = (click) => {
   click.preventDefault();
