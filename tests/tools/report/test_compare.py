@@ -298,3 +298,16 @@ def test_two_runs_of_the_same_buses_may_have_different_meters(tmp_path):
     most = (voltages[0] - voltages[1]).abs().max()
     assert abs(there.voltage.per_unit) == pytest.approx(most)
     assert (there.voltage.real, there.current.real) == (-back.voltage.real, -back.current.real)
+
+
+def test_two_runs_with_other_data_are_said_to_differ(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "from gridsieve.attacks import Attack\nclass Mine(Attack): pass"
+    )
+    attack = {"attack": f"{tmp_path}/mine.py:Mine", "options": {"data": f"{tmp_path}/data.txt"}}
+    tables = FLEET | {"event": [{"at": 9, "do": "hijack", "island": "*", "count": 1} | attack]}
+    runs = []
+    for text in "ab":
+        (tmp_path / "data.txt").write_text(text)
+        runs.append(gridsieve.run(tables, engine="virtual", workers=1))
+    assert any("data.txt" in note for note in gridsieve.compare(*runs, workers=1).notes)

@@ -96,7 +96,15 @@ def test_in_the_gap_of_a_flag_a_converter_may_be_at_its_limit(log, tmp_path):
 
 def test_a_coarse_voltage_may_never_move(log, tmp_path):
     log[1, "voltage (kV)"] = (log.pop((1, "voltage")) / 1000).round(1)
-    assert not screened(log, tmp_path).findings
+    found = screened(log, tmp_path)
+    assert not found.findings and found.unchecked + found.unchecked_currents == ["s/b"]
+
+
+def test_but_not_beside_fine_ones_in_its_unit(log, tmp_path):
+    for node in range(3):
+        log[node, "voltage (kV)"] = log.pop((node, "voltage")) / 1000
+    log[1, "voltage (kV)"] = 0.4
+    assert spans(screened(log, tmp_path)) == [("s/b", "0", "599")]
 
 
 def test_a_loggers_mark_is_no_voltage(log, tmp_path):

@@ -151,7 +151,7 @@ def _differences(one: api.Run, other: api.Run) -> list[str]:
     notes = [f"The two scenarios differ in: {', '.join(keys)}."] * bool(keys)
     if marks[0].version != marks[1].version or infos[0].format != infos[1].format:
         notes.append("The two runs were made by different versions of gridsieve.")
-    elif changed := difference(*(Mark(plug_ins=mark.plug_ins) for mark in marks)):
+    elif changed := difference(*(Mark(plug_ins=mark.plug_ins, files=mark.files) for mark in marks)):
         notes.append(f"The second run has {changed}.")
     return notes
 

@@ -132,11 +132,15 @@ class _IslandScreen:
         """The island, with each column's last digit added to its sensor's own rounding."""
         island = deepcopy(self._island)
         steps: dict[tuple[str, str], float] = defaultdict(float)
-        moving = {key: one.step for key, one in self._series.items() if np.ptp(one.values)}
+        moving = {key: one for key, one in self._series.items() if np.ptp(one.values)}
         for (name, what, to), series in self._series.items():
             step = series.step
-            if (name, what, to) not in moving and (what == "setpoint" or not series.values[0]):
-                step = min((one for key, one in moving.items() if key.what == what), default=0.0)
+            if (name, what, to) not in moving:
+                peers = [one for key, one in moving.items() if key.what == what]
+                if what == "setpoint" or not series.values[0]:
+                    step = min((one.step for one in peers), default=0.0)
+                elif alike := [one.step for one in peers if one.unit == series.unit]:
+                    step = min(step, max(1.0, *alike))  # 0.40000 kV is saved as 0.4
             if what != "current" or bool(to) == of_lines:
                 steps[name, what] = max(steps[name, what], step)
         nodes, stated = [*island.converters, *island.meters], sheets.by_node(self._scenario, island)
@@ -239,7 +243,8 @@ class _IslandScreen:
         elif 1000 * step_s > 1.5 * site.grid.round_ms:
             # Its setpoint may have moved just before the poll, so a lone sample shows nothing.
             unsound &= _near(unsound, 1) > 1
-        return known[unsound].tolist(), int((~(at_floor & at_ceiling))[known].sum())
+        is_blind = site.make.accuracy.voltage_rounding > site.make.droop  # any current would fit
+        return known[unsound].tolist(), int((~(at_floor & at_ceiling | is_blind))[known].sum())
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
         """Both ends, the time, and whether the readings miss Ohm's law."""

@@ -48,6 +48,7 @@ class Series(NamedTuple):
     seconds: Array
     values: Array  # per unit
     step: float  # of its last digit, in volts or amperes; 0 if it is not rounded
+    unit: float  # in volts or amperes
 
 
 class Log:
@@ -204,7 +205,7 @@ class Log:
         if not np.ptp(values):  # then only the way it is written shows its digits
             (cell,) = self._table.texts(at, rows[:1].tolist())
             digit = min(digit, 10.0 ** -len("".join(re.findall(r"[.,](\d+)\D*$", cell))))
-        found[signal] = Series(rows, seconds[known], per_unit, size * digit)
+        found[signal] = Series(rows, seconds[known], per_unit, size * digit, size)
 
     def _unit_text(self, at: int, heading: Heading) -> str:
         text = (self._table.units.get(at) or heading.unit).strip(" _,/()[]").removeprefix("in ")
