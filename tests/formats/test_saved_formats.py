@@ -7,6 +7,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 from gridsieve import api
@@ -92,3 +93,8 @@ def test_a_folder_of_format_1_needs_its_claims(shell, command):
     shutil.copytree(HERE / "run-1", shell.folder / "old", ignore=shutil.ignore_patterns("claims.*"))
     said = shell(command, "old", expect=3)
     assert "claims.parquet is missing" in said.stdout + said.stderr
+
+
+def test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents(tmp_path):
+    export(HERE / "pv-3", tmp_path)
+    assert not pq.read_table(tmp_path / "readings.parquet")["current_pu"].null_count

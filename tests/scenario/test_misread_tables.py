@@ -411,3 +411,11 @@ def test_a_large_table_may_have_a_space_before_a_quote(site):
     rows = "".join(f'{at}, "shop", {DAY[at // 3600 % 4]}\n' for at in range(20_000))
     assert len(rows) > 2**18
     assert site.day(f"time,bus,kw\n{rows}", bus_column="bus", value_column="kw", **KW) == DAY
+
+
+@pytest.mark.parametrize("drives", ["load", "generation", "load_factor"])
+def test_a_profile_means_the_same_in_an_expanded_scenario(site, drives):
+    files = {"buses.csv": BOTH, "p.csv": table("time,mill", HOURS, [1, 2, 3, 1])}
+    profile = HOURLY | {"drives": drives} | ({} if drives == "load_factor" else KW)
+    expanded = scenario.to_dict(site.build(files)) | {"profile": [profile]}
+    assert scenario.from_dict(expanded, base=site.folder) == site.build(files, profile)

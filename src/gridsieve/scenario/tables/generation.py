@@ -6,12 +6,15 @@ also has a load it scales only that. An event for a whole island scales no gener
 
 from array import array
 from collections.abc import Iterable
+from typing import Literal
 
 from msgspec.structs import replace
 
 from gridsieve.errors import InputError
 from gridsieve.scenario.model import Bus, Event, Island, Series
 from gridsieve.scenario.place import Place
+
+_Power = Literal["load_kw", "generation_kw"]
 
 
 def has_load(bus: Bus) -> bool:
@@ -22,8 +25,7 @@ def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
     """The buses that generate, and start with no load."""
     generating = _driven(all_series, "generation_kw")
     buses = _buses(islands).items()
-    found = {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
-    return found | {node for node, bus in buses if bus.only_generates}
+    return {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
 
 
 def _driven(all_series: list[Series], drives: str) -> set[str]:
@@ -127,13 +129,27 @@ def settle(
         drawn = replace(bus, load_kw=max(bus.load_kw, 0.0), load_a=max(bus.load_a, 0.0))
         return replace(drawn, generation_kw=bus.generation_kw - given)
 
+    found = _negated(all_series, buses.keys() - apart, "generation_kw", "load_kw")
+    return [replace(one, buses=[settled(one, bus) for bus in one.buses]) for one in islands], found
+
+
+def unsettle(islands: Iterable[Island], all_series: list[Series]) -> list[Series]:
+    """Undo `settle` in these islands and the series, so that a profile means what it did before."""
+    buses = {node: bus for node, bus in _buses(islands).items() if bus.only_generates}
+    for bus in buses.values():
+        bus.generation_kw -= min(bus.load_kw, 0.0)
+        bus.load_kw, bus.only_generates = max(bus.load_kw, 0.0), None
+    return _negated(all_series, set(buses), "load_kw", "generation_kw")
+
+
+def _negated(all_series: list[Series], nodes: set[str], old: _Power, new: _Power) -> list[Series]:
     found = []
     for series in all_series:
-        if series.drives == "generation_kw" and not apart.issuperset(series.nodes):
+        if series.drives == old and not nodes.isdisjoint(series.nodes):
             negated = array("d", (0.0 - kw for kw in array("d", series.values))).tobytes()
-            alone = [node for node in series.nodes if node not in apart]
-            found.append(replace(series, drives="load_kw", nodes=alone, values=negated))
-            series = replace(series, nodes=[node for node in series.nodes if node in apart])
+            moved = [node for node in series.nodes if node in nodes]
+            found.append(replace(series, drives=new, nodes=moved, values=negated))
+            series = replace(series, nodes=[node for node in series.nodes if node not in nodes])
         if series.nodes:
             found.append(series)
-    return [replace(one, buses=[settled(one, bus) for bus in one.buses]) for one in islands], found
+    return found

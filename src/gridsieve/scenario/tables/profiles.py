@@ -112,9 +112,9 @@ class _Reader:
                 node = f"{island.name}/{bus.name}"
                 rated = bus.rating_kw if self._limit else None
                 self._base_kw[node] = rated or nominal_kw(bus, island.volts)
-                if (bus.generation_kw or bus.only_generates) and not self._limit:
+                if bus.generation_kw and not self._limit:
                     self._generating.add(node)
-                    if bus.only_generates or not generation.has_load(bus):
+                    if not generation.has_load(bus):
                         self._loadless.add(node)
                         self._base_kw[node] -= bus.generation_kw
                 for name in (bus.name, node):

@@ -5,6 +5,7 @@ recorded setpoints, and count only in rounds in which that gives the recorded re
 """
 
 from collections.abc import Iterator
+from copy import deepcopy
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,9 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
+from gridsieve.plant.dynamic import DynamicModel
 from gridsieve.plant.grid import Plant
+from gridsieve.plant.static import StaticModel
 from gridsieve.records.rounding import STEP, nearest
 from gridsieve.runfolder import tables
 from gridsieve.scenario.rigs import lines_at
@@ -46,11 +49,11 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
         for line in lines_at(island, bus)
     ]
     near, far = np.array([*((node, -1) for node in range(size)), *taps]).T
-    plant = None if island.plant or case.settings.rig else Plant(case.settings, island)
+    plant = None if island.plant or case.settings.rig else _Replay(case)
     for chunk in read(Setting(case)):
         new, rounds = chunk.new, chunk.rounds[chunk.new]
         blank = np.full((len(rounds), len(taps)), np.nan)
-        lines = blank if plant is None else _line_currents(plant, chunk)
+        lines = blank if plant is None else plant.line_currents(chunk)
         flags = (np.hstack([flag[new], blank]) for flag in (chunk.at_floor, chunk.at_ceiling))
         columns = [
             tables.numbers(np.repeat(rounds * case.settings.round_ms / 1000, len(near))),
@@ -64,19 +67,36 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
         yield batch(chunk, columns, SCHEMA)
 
 
-def _line_currents(plant: Plant, chunk: Chunk) -> Array:
-    new, size = chunk.new, len(plant.setpoints)
-    buffers = plant.sensed_voltage, plant.sensed_share, plant.line_currents
-    found = np.full((chunk.stop - chunk.start, sum(map(len, buffers))), np.nan)
-    setpoints, followed = np.frombuffer(plant.setpoints), chunk.followed[new]
-    for row in np.flatnonzero(chunk.plant_present[new].all(axis=1)).tolist():
-        setpoints[:] = followed[row]
-        plant.step(chunk.start + row)
-        found[row] = np.frombuffer(b"".join(buffers))
-    voltage, share, lines = np.split(found, [size, 2 * size], axis=1)
-    sheet = chunk.setting.grid.sheet  # a reading at the edge of a step may fall into the next
-    same = np.abs(voltage - chunk.sensed_voltage[new]) <= _SAME_VOLTAGE + sheet.voltage_step
-    same &= (
-        np.abs(share - chunk.sensed_share[new]) <= _SAME_VOLTAGE / sheet.droop + sheet.current_step
-    )
-    return np.where(same.all(axis=1, keepdims=True), nearest(lines, STEP), np.nan)
+class _Replay:
+    """Without dynamics, PV gives its recorded current, whatever rule the run's plant had for it."""
+
+    def __init__(self, case: Case) -> None:
+        island = deepcopy(case.island)
+        tracking = [at for at, bus in enumerate(island.converters) if bus.mppt]
+        self._solar = [] if island.dynamics else tracking
+        for at in self._solar:
+            island.converters[at].mppt = None
+        self._model = (DynamicModel if island.dynamics else StaticModel)(case.settings, island)
+        self._plant = Plant(case.settings, island, self._model)
+
+    def line_currents(self, chunk: Chunk) -> Array:
+        plant, schedule = self._plant, self._model.schedule
+        new, size = chunk.new, len(plant.setpoints)
+        buffers = plant.sensed_voltage, plant.sensed_share, plant.line_currents
+        found = np.full((chunk.stop - chunk.start, sum(map(len, buffers))), np.nan)
+        setpoints, followed = np.frombuffer(plant.setpoints), chunk.followed[new]
+        for row in np.flatnonzero(chunk.plant_present[new].all(axis=1)).tolist():
+            setpoints[:] = followed[row]
+            schedule.advance(chunk.start + row)
+            for at in self._solar:
+                schedule.min_share[at] = schedule.max_share[at] = float(chunk.share[new][row, at])
+            plant.step(chunk.start + row)
+            found[row] = np.frombuffer(b"".join(buffers))
+        voltage, share, lines = np.split(found, [size, 2 * size], axis=1)
+        sheet = chunk.setting.grid.sheet  # a reading at the edge of a step may fall into the next
+        same = np.abs(voltage - chunk.sensed_voltage[new]) <= _SAME_VOLTAGE + sheet.voltage_step
+        same &= (
+            np.abs(share - chunk.sensed_share[new])
+            <= _SAME_VOLTAGE / sheet.droop + sheet.current_step
+        )
+        return np.where(same.all(axis=1, keepdims=True), nearest(lines, STEP), np.nan)
