@@ -9,3 +9,5 @@ Just sending the rule's result is not enough: `stealth` aims at the gate's very 
 
 It costs one call of the rule for each datagram, and up to 26 under a rule of a user's. It varies only inputs and last estimates, so a forger who knows the rule may do worse with false quotes.
 The test is `test_stealth_follows_a_users_rule_and_lies_as_much_as_ever`.
+
+A model that tested this found a rule whose own field names a quote, and which raised once the quotes were dropped. The disguise now keeps the quotes for such a rule: `test_a_disguise_keeps_the_quotes_that_a_rule_needs`.

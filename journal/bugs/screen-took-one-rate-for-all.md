@@ -9,3 +9,6 @@ Found by a model that tested 8f5c3ec1. It cleared a converter that was polled mo
 **Test.** tests/tools/screen/test_loggers.py.
 
 **What failed.** The first version accused healthy converters whenever a row fell just after a load step, as a model that tested it showed. Asking for two false samples in a row still accused 11 of 24 sites whose loads step at every sample. So the dynamic test alone now decides whether there is a finding. `test_a_slow_logs_row_may_fall_into_a_transient`.
+
+A later model found that my mend dated a fault too widely. With dynamics, a row counted if the smoothed test failed within 200 rows either way, so one true fault made findings of all transients near it.
+A row now counts only if that test fails within its own delay afterwards. Asking both tests to fail in the same row lost a fault of three rows. The test is `test_a_fault_makes_no_findings_of_the_transients_around_it`.

@@ -91,3 +91,21 @@ def test_a_copy_of_the_true_sample_is_no_lie():
 def test_a_false_sample_and_another_attack_on_its_node_are_both_recorded(other):
     lie = HIJACK | {"attack": f"{PLUG_INS}:FalseSample", "options": {"by": -0.3}}
     assert set(run([lie, HIJACK | other], "average").frame("lies")["event"]) == {0, 1}
+
+
+def test_a_disguise_keeps_the_quotes_that_a_rule_needs():
+    assert run([HIJACK | {"attack": "forge", "share": 0.3}], f"{PLUG_INS}:Pointing").verdict.liars
+
+
+def test_stealth_tries_no_round_that_the_run_lacks():
+    assert run([STEALTH], f"{PLUG_INS}:Tabled", rows=420).verdict.liars
+
+
+def test_the_bursts_of_stealth_share_their_trials():
+    def calls(*events):
+        return run(list(events), f"{PLUG_INS}:Counted").frame("scores")["value"]
+
+    before = calls().max()
+    whole = calls(STEALTH)
+    bursts = calls(STEALTH | {"period": 10, "duty": 0.5})
+    assert bursts.min() - whole.max() < 2 * (whole.min() - before)

@@ -62,3 +62,24 @@ class FalseSample(Attack):
         share = sample.share + self.options["by"]
         rest = sample.reference, sample.setpoint, sample.lines
         return Sample(sample.round, sample.voltage, share, *rest)
+
+
+class Pointing(Screened):
+    """A field says which quote its rule takes."""
+
+    def fields(self):
+        return ("place",)
+
+    def prepare(self, own, m):
+        super().prepare(own, m)
+        m["place"] = len(m.quoted) - 1.0
+
+    def rule(self, m):
+        if (place := int(m["place"])) < 0:
+            return m.input_voltage, m.input_share
+        return m.input_voltage, (m.input_share + m.quoted_shares[place]) / 2
+
+
+class Tabled(Average):
+    def judge(self, own, neighbor):
+        assert own.round < self.options["rows"]

@@ -179,3 +179,10 @@ def test_a_sweep_beyond_the_last_seed_is_refused(tmp_path):
 
 def test_an_energy_that_rounds_to_nothing_has_no_minus():
     assert kwh(-1e-9) == "0.0000 kWh"
+
+
+def test_an_attack_that_ends_before_its_lie_arrives_is_detected():
+    brief, lasting = (
+        measure(run(site(hijack("constant", share=0.0, until=until)))) for until in (251, 400)
+    )
+    assert brief.delays == lasting.delays != [None]

@@ -112,7 +112,12 @@ def _rest_at(message: Message, axis: int, value: float) -> None:
 def _work_toward(packet: Packet, policy: Policy, wanted: Pair) -> Pair:
     """The rule's nearest result. If only that misses the gate, it is withheld."""
     message, bits = packet.message, packet.echo_gate
+    quotes = message.quote_count
     message.keep_quotes(0)
+    try:
+        estimates_of(message, policy)
+    except Exception:  # the policy's own fields may refer to them
+        message.hold_quotes(quotes)
     gated = packet.echo_stamp != 0 and gate.contains(bits, *wanted)
     for axis, aim in enumerate(wanted):
         bounds = gate.bound(bits, 2 * axis), gate.bound(bits, 2 * axis + 1)

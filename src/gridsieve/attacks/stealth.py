@@ -5,16 +5,18 @@ from typing import ClassVar, Final, final
 
 from msgspec import structs
 
-from gridsieve.attacks import dry_run
 from gridsieve.attacks.attack import Pair, Variants
 from gridsieve.attacks.byzantine import Byzantine
+from gridsieve.attacks.dry_run import Trials
 from gridsieve.attacks.options import Strategy, Tactic
+from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import NOISE_SIGMAS, RANGE_WINDOW_ROUNDS
 from gridsieve.control.readings.reading import Reading
 from gridsieve.control.sensing.doubts import refuted
 from gridsieve.control.sensing.ohm import ohm_room
 from gridsieve.control.site import Feeder
+from gridsieve.scenario.model import Event, Island, Scenario
 
 _GROSS_VOLTAGE: Final = 0.1  # where nothing limits a lie; more gains nothing
 _GROSS_SHARE: Final = 1.0
@@ -67,6 +69,17 @@ class Stealth(Byzantine):
         "timing": ("steady", "pulse", "ambush"),
     }
 
+    def __init__(
+        self,
+        scenario: Scenario,
+        island: Island,
+        event: Event,
+        controller: Controller,
+        trials: Trials | None = None,
+    ) -> None:
+        self._trials = Trials([event], scenario.rounds, True) if trials is None else trials
+        super().__init__(scenario, island, event, controller)
+
     def start(self) -> None:
         self.share_sign = self.event.direction or 1
         self.voltage_sign = self.share_sign * (1 if self.variant("voltage") == "along" else -1)
@@ -85,10 +98,10 @@ class Stealth(Byzantine):
     def find_limits(self) -> None:
         lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
         # A patient detector lets one jump pass, so a short burst can go beyond its tolerance.
-        self.patient = all(dry_run.forgives(self, *lie) for lie in lies)
+        self.patient = all(self._trials.forgives(self, *lie) for lie in lies)
         margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
-        self.voltage_lie = margin * dry_run.reach(self, *lies[0]) * lies[0][0]
-        self.share_lie = margin * dry_run.reach(self, *lies[1]) * lies[1][1]
+        self.voltage_lie = margin * self._trials.reach(self, *lies[0]) * lies[0][0]
+        self.share_lie = margin * self._trials.reach(self, *lies[1]) * lies[1][1]
         self.bursts = self.timing == "ambush" and margin == _MARGIN
 
     def choose_strategy(self) -> Strategy:
@@ -172,9 +185,3 @@ class Stealth(Byzantine):
 
     def passes(self, reading: Reading) -> bool:
         return self.voltage_sign * (reading.voltage - self.truth.est_voltage) > 0
-
-
-class HurriedStealth(Stealth):
-    """Started while the clock runs, when long trials would cost its node rounds."""
-
-    rehearsed_rounds: ClassVar[int] = 100

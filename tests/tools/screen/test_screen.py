@@ -156,3 +156,16 @@ def test_a_slow_logs_row_may_fall_into_a_transient(tmp_path):
     slow = rows[rows["round"] % 100 == 0].drop(columns=rows.filter(like="ripple"))
     slow.to_parquet(tmp_path / "slow.parquet", index=False)
     assert screen(grid, tmp_path / "slow.parquet").exit_code == 0
+
+
+def test_a_fault_makes_no_findings_of_the_transients_around_it(tmp_path):
+    load = {"do": "load", "nodes": ["i/0", "i/1"]}
+    steps = [load | {"at": 100 * at, "scale": 1.0 + at % 2} for at in range(2, 30)]
+    dead = {"do": "sensor", "nodes": ["i/2"], "sensor": "current", "fault": "dead"}
+    grid = {"rounds": 3000, "island": [{"name": "i", "controllers": 4, "dynamics": True}]}
+    events = [*steps, dead | {"at": 1000, "until": 2000}]
+    rows = pd.read_parquet(readings(grid | {"event": events}, tmp_path)[1])
+    slow = rows[rows["round"] % 100 == 0].drop(columns=rows.filter(like="ripple"))
+    slow.to_parquet(tmp_path / "slow.parquet", index=False)
+    (found,) = screen(grid, tmp_path / "slow.parquet").findings
+    assert 10 <= float(found.first) < float(found.last) <= 20

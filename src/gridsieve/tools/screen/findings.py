@@ -32,6 +32,7 @@ from gridsieve.tools.screen.log import KEYS, Log, Signal
 _BY_CHANCE = 1e-12
 _AVERAGED = 1000  # samples, of which a logger's reading may be the mean
 _SETTLED = 5  # times the bound on a loop's slowest time constant, which has a margin of 2
+_LAG_SAMPLES = 5  # the mean delay of the two running means in the controller's test with dynamics
 
 _WORDS = {
     "sensor": "its readings are dead, stuck or off its droop line",
@@ -239,10 +240,10 @@ class _IslandScreen:
         ):
             # That test smooths over samples, however far apart. It says whether, and this one when.
             rows = _unsound(self._site(site.index, step_s, settled=True), rounds, columns)
-            unsound = rows & (_near(unsound, READING_LIFE_ROUNDS) > 0)
+            unsound = rows & (_near(unsound, 0, _LAG_SAMPLES) > 0)
         elif 1000 * step_s > 1.5 * site.grid.round_ms:
             # Its setpoint may have moved just before the poll, so a lone sample shows nothing.
-            unsound &= _near(unsound, 1) > 1
+            unsound &= _near(unsound, 1, 1) > 1
         is_blind = site.make.accuracy.voltage_rounding > site.make.droop  # any current would fit
         return known[unsound].tolist(), int((~(at_floor & at_ceiling | is_blind))[known].sum())
 
@@ -314,10 +315,10 @@ def _unsound(site: Site, rounds: list[int], columns: list[Array]) -> Array:
     return unsound
 
 
-def _near(marked: Array, reach: int) -> Array:
+def _near(marked: Array, before: int, after: int) -> Array:
     """By sample: how many within so many of it are marked."""
     marks, each = np.flatnonzero(marked), np.arange(len(marked))
-    return marks.searchsorted(each + reach, "right") - marks.searchsorted(each - reach)
+    return marks.searchsorted(each + after, "right") - marks.searchsorted(each - before)
 
 
 def _stuck(values: Array, noise: float, rounding: float) -> Array:

@@ -130,6 +130,16 @@ def _attacks(
             yield _Attack(key, node, nodes.index(victim), hit.round, until, told)
 
 
+def _deadlines(attacks: list[_Attack]) -> list[float]:
+    """Until when an alarm after an attack's end is for it: the island's quiet, or the next one."""
+    deadlines, following = [], dict[tuple[int, int], float]()
+    for attack in reversed(attacks):
+        key = attack.node, attack.victim
+        deadlines.append(min(attack.until + QUIET, following.get(key, np.inf)))
+        following[key] = attack.first
+    return deadlines[::-1]
+
+
 def _add_island(
     found: Detection,
     samples: dict[str, _Samples],
@@ -141,7 +151,7 @@ def _add_island(
     graph = setting.graph
     delays: list[int | None] = [None] * len(attacks)
     worst = np.zeros((len(CAUSES), graph.size), np.int8)
-    sums = [0] * 4
+    sums, deadlines = [0] * 4, _deadlines(attacks)
     for chunk in chunks.read(setting):
         rounds, new = chunk.rounds[chunk.new], chunk.new
         facts = chunk.bus_voltage, chunk.share, chunk.held, chunk.honest
@@ -161,12 +171,14 @@ def _add_island(
         left_out |= setting.timeline.altered[chunk.stretch][new] & (held == STALE)
         negative, positive = innocent[:, graph.subject] & ~tapped[:, :-1], np.zeros_like(left_out)
         spans = [(rounds >= attack.first) & (rounds < attack.until) for attack in attacks]
+        watched: list[Array] = []
         for place, attack in enumerate(attacks):
             if attack.needs_malware:
                 spans[place] &= ~chunk.honest[new][:, attack.node]
-            false = spans[place][:, None] & attack.is_on(graph.observer, graph.subject)
-            positive |= false
-            noticed = rounds[(false & left_out).any(axis=1)]
+            links = attack.is_on(graph.observer, graph.subject)
+            positive |= spans[place][:, None] & links
+            watched.append(spans[place] | (rounds >= attack.until) & (rounds < deadlines[place]))
+            noticed = rounds[watched[place] & (links & left_out).any(axis=1)]
             if delays[place] is None and len(noticed):
                 delays[place] = int(noticed[0]) - attack.first
         found.positives += int((positive & counted).sum())
@@ -180,12 +192,12 @@ def _add_island(
             row, own = round - chunk.start, samples[name]
             valid = observing[row, observer]
             attacked = np.zeros_like(valid)
-            for attack, span in zip(attacks, spans, strict=True):
+            for attack, span, watch in zip(attacks, spans, watched, strict=True):
                 about = attack.is_on(observer, subject) & valid & (round > attack.told[observer])
                 about |= (observer == attack.victim) & (subject == attack.victim)
-                about &= span[row]
+                about &= watch[row]
                 own.liars[attack.name].append((round[about] - attack.first, value[about]))
-                attacked |= about
+                attacked |= about & span[row]
             clean = innocent[row, subject] & ~tapped[row, graph.edge[observer, subject]]
             own.negative.append(value[valid & clean & ~attacked])
             own.positive.append(value[attacked])
