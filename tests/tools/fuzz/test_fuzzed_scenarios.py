@@ -13,7 +13,6 @@ FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "a-far-converter-among-dark-neighbors-shares-late": "it may not outrun those at a limit",
-    "a-noisy-ammeter-shakes-the-others": "at a small droop the droop line hides that noise",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "overdue-readings-part-the-voltage-estimates": "very late nodes hold some off nominal",
 }

@@ -56,6 +56,7 @@ class Residual:
         self._rounding = voltage_gain * accuracy.voltage_rounding
         self._rounding += current_gain * site.current_rounding
         noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
+        self.noise = noise
         # The rounding of doubles is all that a perfect sensor has.
         self._most_noise = BIAS_SIGMAS * sqrt(weight / (2.0 - weight)) * noise + 1e-8
         self._step = max(STEP_SHARE * make.droop, sqrt(2.0) * self._most_noise)
@@ -128,9 +129,13 @@ class Residual:
 
     def _change_from(self, then: Means) -> float:
         now = self._now
-        explained = self._voltage_slope * abs(now.voltage - then.voltage)
-        explained += self._current_slope * abs(now.current - then.current)
-        return max(now.least - then.most, then.least - now.most) - explained - 2.0 * self._rounding
+        change = max(now.least - then.most, then.least - now.most)
+        return change - self.explained(now.voltage, now.current, then)
+
+    def explained(self, voltage: float, current: float, then: Means) -> float:
+        """The most that fixed errors and rounding have changed the miss by, at these readings."""
+        by_voltage = self._voltage_slope * abs(voltage - then.voltage)
+        return by_voltage + self._current_slope * abs(current - then.current) + 2.0 * self._rounding
 
 
 def residuals(site: Site) -> list[Residual]:
