@@ -113,8 +113,10 @@ SITES = {
     "noon, an isolated liar": noon(hijack("b", 300, "offset") | {"share": 0.2}),
     "noon, a stealthy liar": noon(hijack("b", 300, "stealth")),
     "night, a dead ammeter": night(event(300, "sensor", "g", sensor="current", fault="dead")),
+    "night, a dead voltmeter": night(event(300, "sensor", "g", sensor="voltage", fault="dead")),
     "an empty battery's voltmeter": biased_at_a_limit(EMPTY | {"load_kw": 15}, 40, "voltage", 0.1),
     "the same behind an idle line": biased_at_a_limit(EMPTY, 40, "voltage", 0.1),
+    "one that reads low there": biased_at_a_limit(EMPTY, 30, "voltage", -0.1),
     "a full battery's ammeter": biased_at_a_limit(
         FULL, -20, "current", 0.3, event(400, "load", "b", scale=4)),
     "a swell far from the free converters": far_from_the_sun(),
@@ -129,6 +131,9 @@ SITES = {
     "a majority's false mean": gang(
         "a20 b100 c100 W70 X70 Y30 Z30", 0.8, 0.04, "abcWXYZ", 450,
         flipping("WXYZ", 120, voltage=-0.2, share=1)),
+    "a majority flips the mean alone": gang(
+        "W20 Z50 a70 X100 Y100 b100", 0.7, 0.02, "abWXYZ", 450,
+        flipping("WXYZ", 120, puppets=True, voltage=-1)),
     "a majority's false overload": gang(
         "b20 Y50 a100 X50", 0.85, 0.04, "abXY", 400,
         flipping("XY", 90, "none", puppets=True, voltage=-1, share=100)),
@@ -150,17 +155,13 @@ SITES = {
 }
 # fmt: on
 MISSES = {
-    "night, a dead ammeter": "the only free converter keeps its setpoint",
-    "an empty battery's voltmeter": "with dynamics, it steers by any sample at a limit",
-    "the same behind an idle line": "with dynamics, no sample at a limit counts as unsound",
-    "a full battery's ammeter": "it steers back to its limit, where the evidence is dropped",
+    "night, a dead voltmeter": "by that sensor, the only free converter has no room to lift",
+    "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell far from the free converters": "the haste ends where their urge has not begun",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
-    "a false full disk, on a spur": "the shift and the lean add up",
     "a majority's false aim": "it is led to its limit, and the others then turn",
     "a majority's false mean": "the urge begins at different times, and the filters trail",
-    "a majority's false overload": "the board alone lifts the limit",
     "a majority leaves a doubter behind": "it only creeps, and its filter trails",
     "a minority swings the mean": "no healthy node witnesses the voltages that flip",
     "a minority's actuators ramp": "they are a load that never rests, and the board is old",

@@ -321,7 +321,7 @@ def test_its_noisy_ammeter_is_still_marked_though_the_noise_is_within_the_ripple
     assert marks_of_noise_within_ripple(seed, 3 * DUE) == (set(), {0})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="some of the noise passes for a hum")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the voltmeter's noise explains it")
 def test_it_is_marked_within_the_promised_50_rounds():
     assert all(marks_of_noise_within_ripple(seed, 50) == (set(), {0}) for seed in range(40))
 

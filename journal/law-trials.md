@@ -1,0 +1,26 @@
+# Which changes of the law to keep
+
+Two patches by models that tested the law mended their own cases, but together took the fuzzer's failures from 71 to 75 of 6,000. So each rule got a switch in a scratch build, and ran against the same judge and plant.
+
+The fuzzer alone cannot judge them. All of them together changed the outcome of 2 of its 1,600 seeds, both for the better, while a directed draw showed harm in three of the rules.
+So each rule also ran on drawn sites of its own kind, and on the honest sites that look most like those. No seed had guided a rule.
+
+| rule | sites | failed before | mended | newly broken | kept |
+|---|---|---|---|---|---|
+| [Wait on leaving a limit](bugs/a-converter-at-a-limit-steered-by-a-broken-sensor.md) | 300 with a bias at a limit | 37 | 25 | 0 | yes |
+| Wait at the limit too | the same | 37 | 25 | 42 | no |
+| [Lift in doubt](bugs/the-last-free-converter-has-a-broken-sensor.md) | 200 with one free converter | 73 | 48 | 0 | yes |
+| [The leans do not add](bugs/a-false-full-disk-holds-the-mean-off.md) | 400 with honest full disks | 15 | 0 | 0 | yes |
+| Shift less for an unconfirmed voltage | the same | 15 | 0 | 2 | no |
+| [News deepens a sag slowly](bugs/a-majoritys-messages-overload-a-converter.md) | 400 with a lying majority | 143 | 39 | 9 | yes |
+| | 500 honest, near an overload | 5 | 0 | 0 | |
+| Its own bus must show an overload | 300 with a false overload | 245 | 15 | 0 | yes |
+| | the 500 honest | 5 | 0 | 1 | |
+| A reserve of 0.02, or 0.1 in doubt | the 400 with a majority | 143 | 30 | 6 | no |
+| | the 500 honest | 5 | 0 | 4 | |
+| Feed the grid's fall forward into the filter | 300 with a majority | 108 | 18 to 32 | 0 or 1 | no |
+
+**The reserve** mends three expected failures, but honest islands pay for it: besides the 4, 5 more became unsafe with a cause. On wide seed 61520272 it ends a sag later, and `agreement` then breaks.
+
+**The feedforward** estimated the rest of the grid's voltage from the node's reference and share, and followed its fall at once. Six forms of it mended at most 30%, even the three that went around the stride. With the reserve and the slow news, 35 of the 108 were left.
+It was not tried on honest sites, where converters that are all full would feed each other's fall.
