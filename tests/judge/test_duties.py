@@ -101,9 +101,7 @@ def five(droop):
     return {"name": "i", "controllers": 5, "degree": [3, 4], "droop": droop}
 
 
-@pytest.mark.parametrize(
-    ("period", "duty"), [(10, 0.5), pytest.param(4, 0.25, marks=missed("the mean is too small"))]
-)
+@pytest.mark.parametrize(("period", "duty"), [(10, 0.5), (4, 0.25)])
 def test_and_only_once_for_all_its_bursts(tmp_path, period, duty):
     fault = event(250, "sensor", "i/1", sensor="current", fault="bias", size=0.17)
     bursts = fault | {"period": period, "duty": duty}
