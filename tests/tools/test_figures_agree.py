@@ -186,3 +186,12 @@ def test_an_attack_that_ends_before_its_lie_arrives_is_detected():
         measure(run(site(hijack("constant", share=0.0, until=until)))) for until in (251, 400)
     )
     assert brief.delays == lasting.delays != [None]
+
+
+@pytest.mark.parametrize("figure, status", [("detection_median", 0), ("share_max", 2)])
+def test_an_older_sweep_is_held_only_to_figures_that_kept_their_rule(shell, figure, status):
+    shell("sweep", "four-bus", "--seeds", 1, "--out", "s")
+    table = pd.read_parquet(path := shell.folder / "s/sweep.parquet", dtype_backend="pyarrow")
+    table.drop(columns="checksum").assign(**{figure: 99.0}).to_parquet(path)
+    shell("export", "s", expect=status)
+    assert (shell.folder / "s/export/runs.parquet").exists() == (status == 0)

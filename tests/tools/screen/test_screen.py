@@ -169,3 +169,32 @@ def test_a_fault_makes_no_findings_of_the_transients_around_it(tmp_path):
     slow.to_parquet(tmp_path / "slow.parquet", index=False)
     (found,) = screen(grid, tmp_path / "slow.parquet").findings
     assert 10 <= float(found.first) < float(found.last) <= 20
+
+
+def test_a_fast_burst_hides_no_fault_of_a_slow_log(tmp_path):
+    bias = {"at": 600, "do": "sensor", "nodes": ["i/4"], "sensor": "current", "fault": "bias"}
+    grid = {"rounds": 2600, "island": [{"name": "i", "controllers": 5, "dynamics": True}]}
+    rows = pd.read_parquet(readings(grid | {"event": [bias | {"size": 0.3}]}, tmp_path)[1])
+    kept = rows[(rows["round"] % 100 == 0) | rows["round"].between(200, 250)]
+    kept.drop(columns=rows.filter(like="ripple")).to_parquet(tmp_path / "l.parquet", index=False)
+    assert [one.node for one in screen(grid, tmp_path / "l.parquet").findings] == ["i/4"]
+
+
+def test_three_significant_digits_make_no_ammeter_stuck(tmp_path):
+    buses = [{"name": name, "rating_kw": 60, "load_kw": 20} for name in "abc"]
+    lines = [{"from": a, "to": b, "ohm": 0.02} for a, b in ("ab", "bc")]
+    island = {
+        "name": "i",
+        "buses": buses,
+        "lines": lines,
+        "links": [*map(list, ("ab", "bc", "ca"))],
+    }
+    grid = {"rounds": 2000, "island": [island]}
+    step = {"at": 1200, "do": "load", "island": "i", "scale": 2.1}
+    rows = pd.read_parquet(readings(grid | {"event": [step]}, tmp_path)[1])
+    rows = rows[rows["to"].isna()]
+    log = {"time": rows.time_s.map("{:.2f}".format), "node": rows.node}
+    for what, base in {"voltage": 380, "current": 60_000 / 380, "setpoint": 380}.items():
+        log[what] = rows[f"{what}_pu"] * base
+    pd.DataFrame(log).to_csv(tmp_path / "l.csv", index=False, float_format="%.3g")
+    assert screen(grid, tmp_path / "l.csv").exit_code == 0

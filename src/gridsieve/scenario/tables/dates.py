@@ -72,7 +72,8 @@ def _shaped(text: str) -> Iterator[str]:
 
 def _clock_format(clock: re.Match[str]) -> str:
     seconds, mark, half, offset, name = clock.groups()
-    if mark and not seconds:  # only seconds have a fraction, as in a spreadsheet's mm:ss.0
+    is_alone = clock[0] == clock.string.strip() and half is offset is name is None
+    if mark and not seconds and is_alone:  # a spreadsheet's mm:ss.0
         return f"%M:%S{mark}%f"
     parts = [(seconds and ":", "%S"), (mark, "%f"), (half, "%p"), (offset, "%z"), (name, "%Z")]
     rest = "".join(joint + field for joint, field in parts if joint is not None)

@@ -280,10 +280,13 @@ def _line(sheet: Sheet, row: int, spelled: Callable[[str], str]) -> Line:
         raise (place / "parallel").error(f"expected 1 or more cables, got {cables:g}")
     one_cable = {"ohm": ohm, "inductance_uh": sheet.number(row, "inductance_uh")}
     if sheet.number(row, "uh_per_km") is not None:
-        if "ohm_per_km" not in factors:
-            raise sheet.table.place.error("uh_per_km needs a column length_km or length_m")
-        both = {"inductance_uh": factors["ohm"], "uh_per_km": factors["ohm_per_km"]}
-        one_cable["inductance_uh"] = _agreed(sheet, row, both)
+        if "ohm_per_km" in factors:
+            both = {"inductance_uh": factors["ohm"], "uh_per_km": factors["ohm_per_km"]}
+            one_cable["inductance_uh"] = _agreed(sheet, row, both)
+        elif one_cable["inductance_uh"] is None:
+            raise sheet.table.place.error(
+                "uh_per_km needs a column length_km or length_m; or list its heading under ignore"
+            )
     if ohm == 0:
         raise (place / "ohm").error(
             "no line has 0 ohm; for a coupler or a busbar write 1e-6, or make its ends one bus"

@@ -34,6 +34,7 @@ _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each tak
     ("k", "cal", "energy", 1.163e-6),
     ("[km]|kilo|milli", "a|amps?|amperes?", "current", 1),
     ("", "%|percent(age)?|pct", "fraction", 0.01),
+    ("", "permille", "fraction", 0.001),
     ("", "pu", "fraction", 1),
     ("[muμn]|milli|micro|nano", "s|secs?|seconds?", "time", 1),
     ("", "mins?|minutes?", "time", 60),
@@ -92,6 +93,8 @@ _RESPELLINGS = {  # in this order
     r"(?i)(\b[km]?(wh?|va)\b.*) per[ -]unit\b": r"\1",  # for each of several devices
     r"(?i)\bp\.? ?u\b\.?|\bper[ -]unit\b": "pu",
     r"(?i)\bper cent": "percent",
+    r"(?i)‰|\bper mille\b": "permille",
+    r"\bmV\b": "millivolt",
     r"\bw/(o\b| )": "with ",
     r"(?<=W) ?/ ?(?=\d+ ?min)": ", ",  # a mean over that time
     r"(?i) ?/ ?| (per|pro|je) |(?<=ohm) (?=k?m\b)|(?<=ohms) (?=k?m\b)": "/",
@@ -150,7 +153,8 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
         if (
             nameless
             and last
-            and re.search(r"\D $", before)
+            and before[-1:] in ("", " ")
+            and not _AMOUNT.search(before)
             and (unit.quantity == meant or not subscript)
         ):
             found.append((2, unit))

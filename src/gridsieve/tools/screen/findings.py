@@ -230,22 +230,28 @@ class _IslandScreen:
             for flag in (Signal(site.name, what) for what in FLAGS)
         )
         known = np.flatnonzero(~np.isnan(voltage) & ~np.isnan(current))
-        step_s = self._step_s([self._seconds[known]])
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
-        columns = [column[known] for column in (*columns, *self._ripples(site.index))]
-        rounds, slowest = _rounds(self._seconds[known], step_s), site.slowest
+        columns += self._ripples(site.index)
+        unsound = self._unsound_among(site, known, columns)
+        sparse = known[1:][np.diff(self._seconds[known]) > _settling_s(site)]
+        if 1 < len(sparse) <= len(known) / 2:  # the usual step is that of a burst
+            unsound = np.union1d(unsound, self._unsound_among(site, sparse, columns))
+        is_blind = site.make.accuracy.voltage_rounding > site.make.droop  # any current would fit
+        return unsound.tolist(), int((~(at_floor & at_ceiling | is_blind))[known].sum())
+
+    def _unsound_among(self, site: Site, times: Array, columns: list[Array]) -> Array:
+        """The usual step between these times counts as a round."""
+        step_s, columns = self._step_s([self._seconds[times]]), [one[times] for one in columns]
+        rounds = _rounds(self._seconds[times], step_s)
         unsound = _unsound(self._site(site.index, step_s, settled=False), rounds, columns)
-        if site.grid.dynamic and 1000 * step_s > _SETTLED * max(
-            slowest.settling_ms, slowest.inertia_ms
-        ):
+        if step_s > _settling_s(site):
             # That test smooths over samples, however far apart. It says whether, and this one when.
             rows = _unsound(self._site(site.index, step_s, settled=True), rounds, columns)
             unsound = rows & (_near(unsound, 0, _LAG_SAMPLES) > 0)
         elif 1000 * step_s > 1.5 * site.grid.round_ms:
             # Its setpoint may have moved just before the poll, so a lone sample shows nothing.
             unsound &= _near(unsound, 1, 1) > 1
-        is_blind = site.make.accuracy.voltage_rounding > site.make.droop  # any current would fit
-        return known[unsound].tolist(), int((~(at_floor & at_ceiling | is_blind))[known].sum())
+        return np.asarray(times[unsound])
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
         """Both ends, the time, and whether the readings miss Ohm's law."""
@@ -295,6 +301,12 @@ class _IslandScreen:
 def _step(stated: float, noise: float) -> float:
     """A run's records round a reading and its setpoint, which shows where no noise covers it."""
     return stated + (2 * STEP if noise < STEP else 0.0)
+
+
+def _settling_s(site: Site) -> float:
+    """After so long, a sample owes nothing to the one before. Only dynamics make that matter."""
+    longest_ms = max(site.slowest.settling_ms, site.slowest.inertia_ms)
+    return _SETTLED * longest_ms / 1000 if site.grid.dynamic else np.inf
 
 
 def _rounds(seconds: Array, step_s: float) -> list[int]:

@@ -201,7 +201,7 @@ class Log:
             base = 1000 * island.base_kw[island.nodes.index(node)] / island.volts
         size = base if what in FLAGS else self._unit(at, heading, base)
         per_unit = values * (size / base)
-        digit = _last_digit(values)
+        digit = _coarsest_digit(values)
         if not np.ptp(values):  # then only the way it is written shows its digits
             (cell,) = self._table.texts(at, rows[:1].tolist())
             digit = min(digit, 10.0 ** -len("".join(re.findall(r"[.,](\d+)\D*$", cell))))
@@ -238,6 +238,14 @@ class Log:
                     f"the median {what} is {usual:.3g} times the island's; "
                     "state its unit in the heading, as in (V), (mV) or (pu)"
                 )
+
+
+def _coarsest_digit(values: Array) -> float:
+    """With so many significant digits, each decade has a decimal fewer than the one below."""
+    sizes = np.abs(values)
+    decade = 10.0 ** np.floor(np.log10(sizes.max() or 1.0))
+    top, below = sizes[sizes >= decade], sizes[(sizes < decade) & (sizes >= decade / 10)]
+    return max(_last_digit(values), 10 * _last_digit(np.r_[top / 10, below]) if len(below) else 0.0)
 
 
 def _last_digit(values: Array) -> float:

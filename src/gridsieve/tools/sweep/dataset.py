@@ -26,6 +26,8 @@ from gridsieve.tools.sweep.trial import RunFigures
 
 _TABLE = "sweep.parquet"
 _TYPES = pa.int64(), pa.float64(), pa.string()
+# A sweep of 0.4.0 has no checksum, and its other figures went by other rules.
+_NEVER_REDEFINED = "voltage_deviation", "share_max", "range_excursion", "false_isolations"
 
 
 def is_sweep(folder: Path) -> bool:
@@ -53,7 +55,8 @@ def export(
             run = scratch_run(scenario, scratch)
             figures = RunFigures.of(run.verdict, scenario, measure(run))
             (again,) = pa.table(tables.results([figures])).to_pylist()
-            for name in (name for name in again if again[name] != row.get(name, again[name])):
+            compared = again if "checksum" in row else _NEVER_REDEFINED
+            for name in (name for name in compared if again[name] != row.get(name, again[name])):
                 raise InputError(
                     f"{folder}: run {number} now gives other figures, such as its {name}, so the "
                     "scenario, a plug-in or gridsieve has changed since the sweep. "
