@@ -12,6 +12,7 @@ from live_rigs import NAMES
 from gridsieve._native.udp import Port
 from gridsieve.engine.live.orders import Move, OrderReader
 from gridsieve.engine.live.processes.heartbeats import SILENT_ROUNDS, Heartbeats
+from gridsieve.engine.live.processes.mates import WINDOW_ROUNDS, Mates
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.errors import Superseded
 from gridsieve.records.observations import Heard, Observation
@@ -101,3 +102,18 @@ def test_only_the_host_that_moves_is_followed_though_another_has_its_old_address
         assert OrderReader(orders.fileno(), port, [1, 2]).read(len(moves)) == []
         port.send([(0, b"one"), (1, b"two")])
         assert [end.recv(9) for end in ends] == [b"one", b"two"]
+
+
+@pytest.mark.parametrize(("first", "is_behind"), [(500, False), (400, True)])
+def test_what_a_hosts_last_start_had_done_says_nothing_of_its_next(first, is_behind):
+    near, mates = monitor(0), Mates({1: 1}, PACE[0])
+    near.share_time([0, 1], mates)
+    mates.move_to(500.0)
+    for start, position, done in (0, 900.0, math.inf), (first, float(first), float(first)):
+        far, theirs = monitor(1, start), Mates({0: 0}, PACE[0])
+        far.share_time([0, 1], theirs)
+        theirs.own.answered = theirs.own.stepped = done
+        near.hear(far.beat(start, position, *PACE)[0][1])
+    mate = mates.by_host[1]
+    assert (mate.answered(), mate.stepped(), mate.is_shunned()) == (first, first, is_behind)
+    assert mates.horizon() == first + WINDOW_ROUNDS

@@ -128,6 +128,8 @@ class Heartbeats:
         if incarnation > peer.incarnation:
             self._tell_heard(peer)
             peer.incarnation, peer.newest = incarnation, beat
+            if self._mates is not None and peer.shares_time:
+                self._mates.forget(sender)
         peer.newest = max(peer.newest, beat)
         if self._period and self._beat - echo <= SILENT_ROUNDS:  # else it does not hear this host
             peer.next_due = max(float(echo), float(self._first)) + rest_s / self._period

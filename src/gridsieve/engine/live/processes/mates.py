@@ -103,6 +103,12 @@ class Mates:
         since = until if mate.is_shunned() else math.floor(max(float(since), self.floor))
         return WORD.pack(own.stepped, own.answered, left_at, own.split_until, own.end, since, until)
 
+    def forget(self, host: int) -> None:
+        """It has started anew. Its last start may have been further on, or have let time go."""
+        mate = self.by_host[host]
+        if mate.heard.position > -math.inf:
+            mate.heard, mate.left_at = Progress(), max(self.own.position, self.floor)
+
     def hear(self, host: int, word: bytes, position: float, answers: bool) -> range:
         """Returns the rounds that it stands for. It ``answers`` if it echoes a new beat."""
         stepped, answered, left_at, split_until, end, since, until = WORD.unpack(word)
