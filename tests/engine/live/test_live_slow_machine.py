@@ -71,3 +71,25 @@ def test_it_ends_once_none_has_for_the_wait(start, write, patched):
     run = start("out", "--wait", 1, env=patched(SLOW_BIRTH.format("600 * (birth.worker == 1)")))
     run.ends(3)
     assert "roll call: no answer from" in run.text and A in run.text
+
+
+STOPPED_SPARE = """
+import os, signal
+from gridsieve.engine.live.processes import forks
+
+def become(plan, birth, *more, become=forks.become):
+    if birth.restart and not os.path.exists(__file__ + ".stopped"):
+        os.mkdir(__file__ + ".stopped")
+        os.kill(os.getpid(), signal.SIGSTOP)
+    become(plan, birth, *more)
+
+forks.become = become
+"""
+
+
+def test_a_restart_whose_process_is_stopped_beforehand_gets_another(start, write, patched):
+    write(scenario(100, {"at": 30, "until": 60, "do": "crash", "nodes": [A]}))
+    run = start("out", "--wait", 15, env=patched(STOPPED_SPARE))
+    run.ends(0)
+    assert run.rounds_of(A) >= set(range(90, 100))
+    assert list(run.out.parent.glob("*.stopped"))

@@ -285,6 +285,7 @@ class ForkServer:
             if pid == 0:
                 return
             worker = next((worker for worker, known in self._pids.items() if known == pid), None)
+            spare_of = next((at for at, spare in self._spares.items() if spare.pid == pid), None)
             if os.WIFSIGNALED(status) or os.WIFEXITED(status):
                 self._programs.ended(pid, killed=os.WIFSIGNALED(status))
             if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
@@ -292,13 +293,14 @@ class ForkServer:
                     os.kill(pid, signal.SIGSTOP)  # as after Ctrl-Z, when the shell wakes all
                 if worker is not None:
                     self._see_stop(worker, os.WIFSTOPPED(status) and worker not in self._paused)
+                elif spare_of is not None and os.WIFSTOPPED(status):  # time would wait for it
+                    self._discard_spare(spare_of)
             elif pid in self._dying:
                 self._dying.remove(pid)
             elif worker is not None:
                 self._see_exit(worker, os.waitstatus_to_exitcode(status))
-            else:  # a spare; another is forked when it is needed
-                worker = next(worker for worker, spare in self._spares.items() if spare.pid == pid)
-                os.close(self._spares.pop(worker).gate)
+            elif spare_of is not None:  # another is forked when it is needed
+                os.close(self._spares.pop(spare_of).gate)
 
     def _look(self) -> None:
         """Find the signals from outside that a hung disk keeps from being reported."""
