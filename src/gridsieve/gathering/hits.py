@@ -198,10 +198,8 @@ class Deliveries:
         if not happened and event.at < end:
             self._too_late(event, hit.node, hit.round)
         if event.kind.target in ("operator", "network"):
-            links = list(self._links(event, island))
-            nodes = [node for link in links for node in link]
-            if event.kind.target == "operator":  # it spreads from the first, and rekeys the links
-                nodes = self._islands[island].nodes
+            links = event.links_on(self._islands[island])
+            nodes = event.actors_on(self._islands[island])
             obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
             last = max([*obeyed, *(self._unsure_until(order, node) for node in nodes)])
             first, hit.round = min(obeyed), min(last, end - happened)
@@ -229,13 +227,6 @@ class Deliveries:
     def faults(self) -> list[Fault]:
         """The events that came too late, and the links on which one was in force only in part."""
         return sorted(self._faults, key=repr)
-
-    def _links(self, event: Event, island: str) -> Iterator[tuple[str, str]]:
-        named, pairs = set(event.nodes), set(map(frozenset, event.links))
-        for a, b in self._islands[island].links:
-            link = f"{island}/{a}", f"{island}/{b}"
-            if named.intersection(link) or frozenset(link) in pairs:
-                yield link
 
     def _unsure_until(self, order: int, node: str) -> int:
         """The end of the rounds in which its host ran unlogged, and may have lacked an order."""

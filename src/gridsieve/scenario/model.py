@@ -280,6 +280,22 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
         """Every full name that the event mentions, the ends of its links and lines included."""
         return [*self.nodes, *(end for pair in (*self.links, *self.lines) for end in pair)]
 
+    def links_on(self, island: Island) -> list[tuple[str, str]]:
+        """The links that it names, and those of the nodes that it names."""
+        named, pairs = set(self.nodes), set(map(frozenset, self.links))
+        links = ((f"{island.name}/{a}", f"{island.name}/{b}") for a, b in island.links)
+        return [link for link in links if named.intersection(link) or frozenset(link) in pairs]
+
+    def actors_on(self, island: Island) -> list[str]:
+        """The nodes that carry it out on an island that it touches. That one's name: its plant."""
+        if self.kind.target == "plant":
+            return [island.name]
+        if self.kind.target == "network":
+            return [end for link in self.links_on(island) for end in link]
+        if self.kind.target == "operator":  # it spreads from the first, and rekeys the links
+            return island.nodes
+        return self.by_island()[island.name].named
+
     def by_island(self) -> "dict[str, Event]":
         """For each island that the event touches, a copy that names nothing outside it."""
         parts: dict[str, Event] = {}

@@ -141,3 +141,22 @@ def test_the_host_that_is_to_obey_an_event_is_asked_whether_it_has_it_in_time(tm
         assert inject(Mock(return_value={})).silent == [1]
         with pytest.raises(InputError, match="begins by round 5200 on the slowest host"):
             inject(Mock(side_effect=[{1: None}, {1: 5200}]))
+
+
+@pytest.mark.parametrize(
+    ("table", "hosts"),
+    [
+        ('do = "cut", nodes = ["i/0"], for = 9', [1, 4]),
+        ('do = "link", nodes = ["i/1"], loss = 0.1', [1, 2]),
+        ('do = "link", links = [["i/2", "i/3"]], loss = 0.1', [2, 3]),
+        ('do = "reinstate", nodes = ["i/0"]', [1, 2, 3, 4]),
+        ('do = "pause", nodes = ["i/2"], for = 9', [2]),
+    ],
+)
+def test_each_host_that_has_a_hand_in_an_event_is_asked(tmp_path, table, hosts):
+    model = scenarios.loads('rounds = 9000\n[[island]]\nname = "i"\ncontrollers = 5')
+    model.islands[0].links = [(str(at), str((at + 1) % 5)) for at in range(5)]
+    attach_workers(own := dispatcher(tmp_path, 0, 5, model, spread=True, slowdown=1))
+    own.book.needed = 1
+    with own.saving(tmp_path, "run"):
+        assert own.inject(f"{{{table}}}", *ALONE).silent == hosts

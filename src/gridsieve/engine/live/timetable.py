@@ -53,8 +53,9 @@ class Timetable:
 
     def actors(self, event: Event) -> set[int]:
         """Those of the plants or controllers that carry it out."""
-        names = event.by_island() if event.kind.target == "plant" else event.named
-        return {self._homes[name] for name in names}
+        touched = event.by_island()
+        islands = (one for one in self._part.scenario.islands if one.name in touched)
+        return {self._homes[name] for island in islands for name in event.actors_on(island)}
 
     def islands(self, hosts: set[int]) -> set[str]:
         return {island for island, cell in self._cells.items() if cell[0] in hosts}
