@@ -1,9 +1,12 @@
 """``inject`` and ``stop`` answer in time, and say truly what will happen."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Listener
 
 import pytest
 from live_rigs import ENDLESS, scenario, wait_for
+from msgspec import msgpack
 from processes import is_judge
 
 from gridsieve.engine.live import operator
@@ -53,3 +56,17 @@ def test_orders_and_a_signal_are_obeyed_whichever_process_is_stopped(start, writ
     assert operator.inject(run.out, TRIP).event.at < operator.stop(run.out)
     run.process.terminate()
     assert run.process.wait(40) in (0, 3) and run.summary, run.text
+
+
+def test_a_run_and_a_command_of_0_4_0_each_understand_todays(tmp_path):
+    """That version has neither deadlines nor receipts."""
+    with ThreadPoolExecutor() as pool, Listener(operator._address(tmp_path)) as old_run:
+        end = pool.submit(operator.stop, tmp_path)
+        with old_run.accept() as connection:
+            assert msgpack.decode(connection.recv_bytes())["type"] == "_Stop"
+            connection.send_bytes(msgpack.encode({"end": 7}))
+        assert end.result() == 7
+    run = operator.OperatorServer(None, lambda: 8, None, 0, None)
+    with run.open(tmp_path), operator._connect(tmp_path) as old_command:
+        old_command.send_bytes(msgpack.encode({"type": "_Stop"}))
+        assert msgpack.decode(old_command.recv_bytes())["end"] == 8

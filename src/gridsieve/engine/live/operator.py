@@ -45,22 +45,22 @@ class Confirmed(msgspec.Struct):
     silent: list[int] = []  # hosts that are to carry it out, and did not answer
 
 
-class _Inject(msgspec.Struct, tag=True):
-    table: str
-
-
-class _Stop(msgspec.Struct, tag=True):
-    pass
-
-
-class _Order(msgspec.Struct, tag=True):
+class _Order(msgspec.Struct, tag=True, kw_only=True):
     """The run sends an empty receipt, and only then looks whether the deadline has passed.
 
     So an order that has no receipt by its deadline is never obeyed, wherever the run stood still.
+    A run may outlast an upgrade, and 0.4.0 knows neither deadlines nor receipts.
     """
 
-    request: _Inject | _Stop
-    deadline: float  # on the monotonic clock
+    deadline: float = math.inf  # on the monotonic clock
+
+
+class _Inject(_Order):
+    table: str
+
+
+class _Stop(_Order):
+    pass
 
 
 class Wish(msgspec.Struct, tag=True):
@@ -175,20 +175,20 @@ def _connect(folder: Path) -> Connection:
 def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:
     with _connect(folder) as connection:
         try:
-            order = _Order(request, time.monotonic() + TAKING_S)
-            connection.send_bytes(msgspec.msgpack.encode(order))
+            request.deadline = time.monotonic() + TAKING_S
+            connection.send_bytes(msgspec.msgpack.encode(request))
             if not connection.poll(TAKING_S):
                 raise InputError(
                     f"{folder}: the run has not answered in {TAKING_S:g} s, and will not obey this "
                     "order. If it is suspended, resume it and try again"
                 )
-            connection.recv_bytes()
-            if not connection.poll(ANSWERING_S):
+            first = connection.recv_bytes()
+            if not first and not connection.poll(ANSWERING_S):
                 raise InputError(
                     f"{folder}: the run has not confirmed the order in {ANSWERING_S:g} s. It may "
                     "still obey it"
                 )
-            answer = msgspec.msgpack.decode(connection.recv_bytes(), type=_Answer)
+            answer = msgspec.msgpack.decode(first or connection.recv_bytes(), type=_Answer)
         except (EOFError, OSError):
             raise InputError(
                 f"{folder}: the run ended here before it answered. It may have taken the order"
@@ -252,16 +252,16 @@ class OperatorServer:
     def _serve(self, connection: Connection) -> None:
         with connection, suppress(EOFError, OSError, msgspec.DecodeError):
             data = connection.recv_bytes(_LONGEST_REQUEST)
-            request = msgspec.msgpack.decode(data, type=_Order | Wish)
+            request = msgspec.msgpack.decode(data, type=_Inject | _Stop | Wish)
             if isinstance(request, Wish):
                 self._feed(connection, request)
             else:
-                connection.send_bytes(b"")
+                if request.deadline < math.inf:
+                    connection.send_bytes(b"")
                 connection.send_bytes(msgspec.msgpack.encode(self._answer(request)))
 
-    def _answer(self, order: _Order) -> _Answer:
-        request = order.request
-        if time.monotonic() > order.deadline:
+    def _answer(self, request: _Inject | _Stop) -> _Answer:
+        if time.monotonic() > request.deadline:
             return _Answer("the run got the order too late, and will not obey it. Try again")
         try:
             if isinstance(request, _Stop):
