@@ -197,7 +197,10 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         notes.append(_UNLISTED.format(unlisted))
     if idle := [hijack for outcome in outcomes for hijack in outcome.idle_hijacks]:
         named = _some([f"event {number} ({node})" for number, node in idle])
-        notes.append(f"These hijacks never came to tell a lie, and tested nothing: {named}.")
+        notes.append(
+            "As far as the records go, these hijacks never came to tell a lie, and tested "
+            f"nothing: {named}."
+        )
     unseen = {(one.node.partition("/")[0], *one[1:3]) for one in faults if one.kind == THINNED}
     ordered = [(name, *span) for name, spans in run.thinned.items() for span in spans]
     thinned = max(sum(until - first for _, first, until in spans) for spans in (unseen, ordered))

@@ -73,3 +73,29 @@ def test_a_host_whose_records_nobody_takes_tells_its_news_as_it_says_so(part, wr
     first.kill()
     second.ends(3)
     assert second.text.index("isolated by") < second.text.index("has not taken the records")
+
+
+@pytest.mark.serial
+def test_news_that_no_verdict_has_is_not_given_as_confirmed(part, write, tmp_path):
+    write(scenario(250, hijack(200, "isle-1/0"), islands=2))
+    first, second = part(0, 2, "--wait", 9), part(1, 2, "--wait", 9, "--feed", "feed.jsonl")
+    second.says("started")
+    first.reach(1)
+    first.kill()
+    second.ends(3)
+    told = [line for line in second.text.splitlines() if "isolated by" in line]
+    assert told and all(line.startswith("not confirmed") for line in told)
+    assert '"isolation"' not in (tmp_path / "feed.jsonl").read_text()
+
+
+@pytest.mark.serial
+def test_fail_fast_ends_the_run_of_a_host_without_a_backup(part, write):
+    write(scenario(ENDLESS, hijack(400, "isle-0/0"), islands=2).replace("_ms = 20", "_ms = 5"))
+    first, second = (
+        part(at, 2, "--policy", "average", "--fail-fast", "--wait", 9) for at in (0, 1)
+    )
+    first.reach(1)
+    second.kill(first)
+    first.says("--fail-fast ends the run")
+    first.ends(1)
+    assert "is broken at isle-0" in first.text

@@ -7,12 +7,13 @@ tell such a loss from a crash, so there is no time after which the news is safe 
 from collections import deque
 from collections.abc import Callable, Iterable
 
-from gridsieve.records.observations import Broken, Isolated, Marked, Observation
+from gridsieve.records.observations import Broken, Isolated, Marked, Note, Observation
 from gridsieve.records.segment import SegmentKey
 
 
 class Embargo:
     def __init__(self) -> None:
+        self.has_held_a_break = False
         self._unlogged: list[Observation] = []
         self._logged: deque[tuple[SegmentKey, list[Observation]]] = deque()
 
@@ -24,6 +25,7 @@ class Embargo:
         free: list[Observation] = []
         for seen in news:
             (self._unlogged if isinstance(seen, Isolated | Marked | Broken) else free).append(seen)
+            self.has_held_a_break |= isinstance(seen, Broken)
         return free
 
     def logged(self, key: SegmentKey, rounds: float) -> None:
@@ -38,3 +40,16 @@ class Embargo:
         while self._logged and is_safe(self._logged[0][0]):
             told += self._logged.popleft()[1]
         return told
+
+    def give_up(self) -> list[Note]:
+        """The first isolation of each node and each broken promise, in words that confirm none."""
+        notes: dict[object, Note] = {}
+        for seen in self.release(lambda _: True):
+            words = f"not confirmed, as no other host has the record: in round {seen.round},"
+            if isinstance(seen, Isolated):
+                words += f" {seen.subject} was isolated by {seen.node} ({seen.reason})"
+                notes.setdefault(seen.subject, Note(seen.round, words))
+            elif isinstance(seen, Broken):
+                words += f" {seen.promise} broke at {seen.node or seen.island}: {seen.words}"
+                notes.setdefault((seen.island, seen.promise), Note(seen.round, words))
+        return list(notes.values())

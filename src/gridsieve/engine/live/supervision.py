@@ -112,17 +112,23 @@ class Supervision:
             self.await_others(rounds)
         return early and (self.failure is None or self._superseded)
 
-    def share_the_rest(self, last: bool = False) -> None:
+    def share_the_rest(self, taken: bool = False) -> None:
         """After the last segment, when no error of the disk can be logged any more.
 
-        At the ``last``, the log needs no backup: it has been taken for the verdict, or this host
-        fails and says that it has not. The log of a host that was replaced counts for nothing.
+        A log that was ``taken`` for the verdict needs no backup. The log of a host that was
+        replaced counts for nothing.
         """
-        is_free = last and not self._superseded
+        is_free = taken and not self._superseded
         with suppress(OSError):
             shown, self._unshared = self._unshared, []
             shown += self._embargo.release(lambda key: is_free or self._peers.backup_has(key))
             self._share(shown)
+
+    def tell_unconfirmed(self) -> None:
+        """Nobody has taken the log, so the verdict may lack what is still held back."""
+        self.share_the_rest()
+        for note in [] if self._superseded else self._embargo.give_up():
+            self._show(note)
 
     def _cut_short(self, group: ProcessGroup) -> None:
         """All islands end in the round that the furthest is in."""
@@ -280,6 +286,10 @@ class Supervision:
         self._progress.news(news)
         for seen in news:
             self._show(seen)
+        is_broken = self._broken or self._embargo.has_held_a_break
+        if is_broken and self._fail_fast and self._dispatcher.book.stop is None:
+            self._progress.note("--fail-fast ends the run")
+            self._dispatcher.stop("interrupted")
 
     def _show(self, seen: Observation) -> None:
         if isinstance(seen, Isolated):
@@ -289,9 +299,6 @@ class Supervision:
         elif isinstance(seen, Broken) and (seen.island, seen.promise) not in self._broken:
             self._broken.add((seen.island, seen.promise))
             self._progress.broken(seen.round, seen.island, seen.node, seen.promise, seen.words)
-            if self._fail_fast and self._dispatcher.book.stop is None:
-                self._progress.note("--fail-fast ends the run")
-                self._dispatcher.stop("interrupted")
         elif isinstance(seen, Note) and seen.text not in self._shown:
             self._shown.add(seen.text)
             self._progress.note(seen.text)
