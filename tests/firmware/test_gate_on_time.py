@@ -31,7 +31,9 @@ def test_a_virtual_run_meets_no_bound_on_the_wall_clock(figure):
 
 
 @pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
-@pytest.mark.parametrize(("wrapper", "rounds"), [("exec {}", 40), ("{}; exit", 60)])
+@pytest.mark.parametrize(
+    ("wrapper", "rounds"), [("exec {}", 40), ("{}; exit", 40), ("{}; exit", 60)]
+)
 def test_the_cpu_figure_counts_a_program_but_not_its_start(tmp_path, engine, wrapper, rounds):
     (tmp_path / "fw.py").write_text(BURNER)
     command = ["/bin/sh", "-c", wrapper.format(f"{sys.executable} {tmp_path}/fw.py")]

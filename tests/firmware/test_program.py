@@ -324,3 +324,25 @@ def test_a_program_may_write_its_files_when_the_run_ends(shell, engine, then):
     shell("run", "small.toml", "--engine", engine, "--rounds", 30, "--out", "out", "--no-report")
     assert (shell.folder / "log").read_text() == "saved\n"
     eventually(lambda: working_in(shell.folder) == [])
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_program_that_closes_its_output_first_has_its_time_to_exit_too(shell, engine):
+    attach(shell, ":")
+    with open(shell.folder / "fw.sh", "a") as script:
+        script.write("exec >&-; sleep 0.1; echo saved > log\n")
+    run(shell, "small.toml", engine, "--rounds", 30)
+    assert (shell.folder / "log").exists()
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_crash_does_not_look_like_the_runs_end_to_a_program(shell, engine):
+    """The program holds up the leader of its group, which is to kill it, until its next life."""
+    leader = "$(cut -d' ' -f5 /proc/$$/stat)"
+    stop = f"echo {leader} > leader; kill -s STOP {leader}"
+    attach(shell, f"case $round in 40) {stop};; 90) kill -s CONT $(cat leader);; esac")
+    with open(shell.folder / "fw.sh", "a") as script:
+        script.write("echo saved >> log\n")
+    crash = 'event=[{at=50,until=60,do="crash",nodes=["isle/0"]}]'
+    run(shell, "small.toml", engine, "--rounds", 100, "--set", crash)
+    assert (shell.folder / "log").read_text() == "saved\n"

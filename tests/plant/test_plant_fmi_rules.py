@@ -11,6 +11,7 @@ import gridsieve
 
 ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
 INPUT, FIXED = 'causality="input"', 'causality="parameter" variability="fixed"'
+DOUBLING = {"at": 20, "do": "load", "nodes": ["a/y"], "scale": 2}
 DESCRIPTION = """<fmiModelDescription fmiVersion="2.0" modelName="star" guid="star">
 <CoSimulation modelIdentifier="star" canGetAndSetFMUstate="true" canSerializeFMUstate="true"
   canBeInstantiatedOnlyOncePerProcess="true"/>
@@ -40,7 +41,7 @@ class Star:
         self.shell, self.library = shell, library
         self.pack()
 
-    def pack(self, load="load_w", role=INPUT, unit=""):
+    def pack(self, load="load_w", role=INPUT, unit="", start=0):
         rows = [
             (f"{name}[{at + 1}]", first + at, causality, f"Real {more}")
             for name, first, count, causality, more in (
@@ -49,7 +50,7 @@ class Star:
                 ("line_a", 12, 3, 'causality="output"', ""),
                 ("derived", 16, 1, 'causality="calculatedParameter" variability="fixed"', ""),
                 ("setpoint_v", 0, 3, INPUT, 'start="400"'),
-                (load, 3, 3, role, f'start="0" {unit}'),
+                (load, 3, 3, role, f'start="{start}" {unit}'),
             )
             for at in range(count)
         ]
@@ -136,8 +137,7 @@ def test_no_event_is_dropped_for_being_in_force_at_the_first_step(star, event, n
 
 def test_a_fixed_parameter_gets_the_stated_value_and_no_other(star):
     star.pack(role=FIXED, unit='unit="hW"')
-    step = {"at": 20, "do": "load", "nodes": ["a/y"], "scale": 2}
-    assert "changes load_w[2]" in star.run(expect=3, events=[step], watts=100)
+    assert "changes load_w[2]" in star.run(expect=3, events=[DOUBLING], watts=100)
     assert star.shares() == {0.2}
 
 
@@ -174,3 +174,48 @@ def test_a_sweep_is_not_resumed_with_another_export(star, shell):
     shell(*words)
     star.pack(load="unused")
     shell(*words, expect=2)
+
+
+@pytest.mark.parametrize(
+    ("bounds", "words"),
+    [('max="5"', "8 to the FMU's load_w[2], whose max is 5"), ('min="5"', "whose min is 5")],
+)
+def test_an_input_is_not_driven_past_its_bounds(star, bounds, words):
+    star.pack(unit=f'unit="kW" {bounds}', start=5)
+    assert words in star.run(expect=3, events=[DOUBLING], watts=1000)
+
+
+def test_an_input_may_reach_its_bounds(star):
+    star.pack(unit='unit="kW" min="4" max="8"', start=5)
+    star.run(events=[DOUBLING], watts=1000)
+    assert max(star.shares()) > 0.2
+
+
+IN_ROUND_20 = """
+import os, signal
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def steer(self, own, message):
+        if own.round == 20 and self.site.index == 0:
+            {}
+        return super().steer(own, message)
+"""
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("deed", ["os.killpg(0, signal.SIGTERM)", "1 / 0"])
+def test_a_unit_outlasts_sigterm_to_the_whole_job_but_not_a_failed_run(star, shell, engine, deed):
+    star.write()
+    (shell.folder / "mine.py").write_text(IN_ROUND_20.format(deed))
+    words = "run", "star.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine"
+    run = shell.start(*words, "--rounds", 20_000, "--engine", engine, start_new_session=True)
+    try:
+        said = run.communicate(timeout=120)[1]
+    finally:
+        run.kill()
+    assert "the FMU" not in said
+    if "SIGTERM" in deed:
+        assert star.calls() == [["instantiate", "terminate", "free"]]
+    else:
+        assert "ZeroDivisionError" in said

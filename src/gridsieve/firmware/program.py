@@ -33,11 +33,13 @@ _LONGEST_ANSWER_BYTES: Final = 256
 _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
-_ROUND, _OWED, _NEIGHBORS = range(3)  # the cells of the memory that `Pipes` share
+_ROUND, _OWED, _NEIGHBORS, _PID = range(4)  # the cells of the memory that `Pipes` share
 _EXIT_S: Final = 1.0  # to end once its input or output is closed, as a core dump may take
+_LOOK_S: Final = 0.002
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
-_KEEPER: Final = ["/bin/sh", "-c", "read _; kill -s KILL 0"]
+# It holds the program's input open unless it is sent a line, so that no crash looks like an end.
+_KEEPER: Final = ["/bin/sh", "-c", "read _ && exec >&- && read _; kill -s KILL 0"]
 
 _encode: Final = msgspec.json.Encoder().encode  # the shortest digits that give the same double
 
@@ -79,10 +81,9 @@ def dismiss(programs: "list[Pipes]") -> None:
     deadline = time.monotonic() + _EXIT_S
     running = [pipes for pipes in programs if pipes.near_ends]
     for pipes in running:
-        pipes.near_ends.remove(pipes.input)
-        os.close(pipes.input)
+        pipes.end_input()
     for pipes in running:
-        pipes.drain(deadline)
+        pipes.await_exit(deadline)
         pipes.close()
 
 
@@ -105,10 +106,11 @@ class Pipes:
         (stdin, self.input), (self.output, stdout), (keeper, leash) = (os.pipe() for _ in range(3))
         self.far_ends = [stdin, stdout, keeper]
         self.near_ends = [self.input, self.output, leash]
+        self._leash = leash
         os.set_blocking(self.input, False)
         self._poll = select.poll()
         self._poll.register(self.output, select.POLLIN)
-        self._shared = memoryview(mmap.mmap(-1, 24)).cast("q")  # over a fork too, like the next
+        self._shared = memoryview(mmap.mmap(-1, 32)).cast("q")  # over a fork too, like the next
         self._answer = memoryview(mmap.mmap(-1, _LONGEST_ANSWER_BYTES))  # so far, and then zeros
         self._waited_s, self._looked = 0.0, math.inf
 
@@ -121,11 +123,23 @@ class Pipes:
         while self.near_ends:
             os.close(self.near_ends.pop())
 
-    def drain(self, deadline: float) -> None:
-        """Discard its output, until it closes that."""
+    def end_input(self) -> None:
+        self.near_ends.remove(self.input)
+        os.close(self.input)
+        with suppress(BrokenPipeError):  # it was never started
+            os.write(self._leash, b"\n")
+
+    def note_start(self, pid: int) -> None:
+        self._shared[_PID] = pid
+        self.close_far_ends()
+
+    def await_exit(self, deadline: float) -> None:
+        """Discard its output, until it has closed that and has exited."""
         while (left_s := deadline - time.monotonic()) > 0 and self._poll.poll(1000 * left_s):
             if not os.read(self.output, select.PIPE_BUF):
-                return
+                if not _is_running(self._shared[_PID]):
+                    return
+                time.sleep(_LOOK_S)
 
     def expect(self, round: int, neighbors: int = 0) -> None:
         """It has been asked about this round, or greeted if that is -1."""
@@ -200,7 +214,7 @@ class ProgramProcess:
         self._round = -1
         self.screens = pipes.program.screens
         stdin, stdout, leash = pipes.far_ends
-        keeper = subprocess.Popen(_KEEPER, stdin=leash, process_group=0)
+        keeper = subprocess.Popen(_KEEPER, stdin=leash, stdout=pipes.input, process_group=0)
         group = [keeper]
         self.close = weakref.finalize(self, _end, group, pipes)
         try:
@@ -213,7 +227,7 @@ class ProgramProcess:
                 cause += ". A script must begin with #! and the path of an installed interpreter"
             raise self._failure(cause) from None
         group.append(self._process)
-        pipes.close_far_ends()
+        pipes.note_start(self._process.pid)
         self.exchange(-1, _greeting(site, self.screens))
 
     def __call__(self, own: Own, message: Message) -> float:
@@ -275,6 +289,13 @@ class ProgramProcess:
         return self.pipes.failure(how, self._round)
 
 
+def _is_running(pid: int) -> bool:
+    """It need not be a child. One that has exited has no command, even before it is reaped."""
+    with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb") as file:
+        return bool(file.read(1))
+    return False
+
+
 def _is_whole(line: bytes) -> bool:
     return b"\n" in line or len(line) == _LONGEST_ANSWER_BYTES
 
@@ -309,9 +330,17 @@ def _greeting(site: Site, screens: bool) -> list[object]:
 
 
 def _end(group: "list[subprocess.Popen[bytes]]", pipes: Pipes) -> None:
-    """The keeper is reaped only here, so until now its group's number is nobody else's."""
+    """The keeper is reaped only here, so until now its group's number is nobody else's.
+
+    What a wrapper script has started is reaped too, or its CPU time would count for nobody.
+    """
+    children.set_adopting(True)
     os.killpg(group[0].pid, signal.SIGKILL)
     for process in group:
         with process:
             process.kill()  # it may have left the group
+    with suppress(ChildProcessError):
+        while True:
+            os.waitpid(-group[0].pid, 0)
+    children.set_adopting(False)
     pipes.close()

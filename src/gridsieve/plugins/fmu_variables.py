@@ -4,6 +4,7 @@ They have the names of the fields of ``Inputs`` and ``Outputs``, with Modelica's
 ``voltage_v[1]`` is the first bus's voltage. The rules are those of FMI 2.0, section 2.2.7.
 """
 
+import math
 import re
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -41,13 +42,22 @@ class _Port(NamedTuple):
     name: str
     kind: str
     reference: int
+    bounds: tuple[float, float]
     factor: float = 1.0  # with the offset, these turn its values into gridsieve's unit
     offset: float = 0.0
 
     def put(self, value: float, values: Values) -> None:
-        own = (value - self.offset) / self.factor if self.kind == "Real" else value
+        own = self._real(value) if self.kind == "Real" else value
         if values.setdefault(self.kind, {}).setdefault(self.reference, own) != own:
             raise SimulatorError(f"the FMU's {self.name} stands for two values, which now differ")
+
+    def _real(self, value: float) -> float:
+        """An infinite limit means none, and so the widest that the variable takes."""
+        own, (least, most) = (value - self.offset) / self.factor, self.bounds
+        nearest = min(max(own, least), most)
+        if math.isfinite(own) and not math.isclose(own, nearest):
+            _require_within(self.bounds, own, f"the run gives {own:g} to the FMU's {self.name}")
+        return nearest
 
 
 class Variables:
@@ -152,11 +162,25 @@ def _attribute(variable: Any, name: str) -> Any:
     return getattr(variable.declaredType, name, None) if own is None else own
 
 
+def _bounds(variable: Any) -> tuple[float, float]:
+    least, most = (_attribute(variable, name) for name in ("min", "max"))
+    return -math.inf if least is None else float(least), math.inf if most is None else float(most)
+
+
+def _require_within(bounds: tuple[float, float], value: float, here: str) -> None:
+    least, most = bounds
+    if least > -math.inf and not value >= least:
+        raise SimulatorError(f"{here}, whose min is {least:g}")
+    if most < math.inf and not value <= most:
+        raise SimulatorError(f"{here}, whose max is {most:g}")
+
+
 def _port(field: str, name: str, variable: Any, units: dict[str, Any]) -> _Port:
     if variable is None:
         raise SimulatorError(f"the FMU has no {name}; see plant_options.names")
     ours = _UNITS.get(field.rpartition("_")[2])
-    port = _Port(variable.name, "Real" if ours else "Boolean", variable.valueReference)
+    kind = "Real" if ours else "Boolean"
+    port = _Port(variable.name, kind, variable.valueReference, _bounds(variable))
     if variable.type != port.kind:
         raise SimulatorError(f"the FMU's {port.name} is {variable.type}, not {port.kind}")
     if ours is None or (stated := _attribute(variable, "unit")) in _NO_UNIT:
@@ -183,11 +207,7 @@ def _start_value(variable: Any, given: object) -> object:
         value = str(given) if kind is str else msgspec.convert(number, kind, strict=False)
     if value is None or (kind is int and value not in _C_INT):
         raise SimulatorError(f"{here}, which no {variable.type} can hold")
-    least, most = (_attribute(variable, name) for name in ("min", "max"))
-    if least is not None and not value >= float(least):
-        raise SimulatorError(f"{here}, whose min is {least}")
-    if most is not None and not value <= float(most):
-        raise SimulatorError(f"{here}, whose max is {most}")
+    _require_within(_bounds(variable), value, here)
     items = [int(item.value) for item in getattr(variable.declaredType, "items", ())]
     if items and value not in items:
         raise SimulatorError(f"{here}, which takes one of {items}")

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
+from multiprocessing.context import ForkProcess
 from typing import Self, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
@@ -25,7 +26,7 @@ from gridsieve.system.processes import claim_interpreter, environment, import_pa
 
 Result = TypeVar("Result")
 
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _TERMINAL_SIGNALS = signal.SIGHUP, signal.SIGINT
 _LOOK_S = 0.2  # for a death that no end of a pipe tells of, as another fork may hold that end
 
@@ -41,6 +42,12 @@ class Ended(SimulatorError):
         return f"a worker process {self.how}"
 
 
+class _Daemon(ForkProcess):
+    def terminate(self) -> None:
+        """Python calls this at its exit, and then waits. The child may ignore SIGTERM."""
+        self.kill()
+
+
 class Fork:
     """A fork of this process that runs a function, with the methods of a ``subprocess.Popen``."""
 
@@ -49,8 +56,7 @@ class Fork:
             multiprocessing.current_process().daemon = False  # so that it may have children
             function()
 
-        # Python does not wait for a daemon at its exit.
-        self._process = multiprocessing.get_context("fork").Process(target=run, daemon=True)
+        self._process = _Daemon(target=run, daemon=True)
         with forking():
             self._process.start()
         self.pid = self._process.pid or 0
@@ -175,7 +181,8 @@ def main() -> None:
 def _run(parent: int, function: Callable[[Connection], object], pipe: Connection) -> None:
     die_with(parent)
     signal.set_wakeup_fd(-1)  # the caller's event loop is not to hear of this process's signals
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    if signal.getsignal(signal.SIGTERM) != signal.SIG_IGN:  # else its parent goes on, and needs it
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     for number in _TERMINAL_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
@@ -200,6 +207,11 @@ def die_with(parent: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:
         os._exit(1)
+
+
+def set_adopting(adopts: bool) -> None:
+    """Whether this process becomes the parent of a descendant whose own parent exits."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, int(adopts))
 
 
 @contextmanager

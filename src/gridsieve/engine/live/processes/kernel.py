@@ -1,14 +1,14 @@
 """What the kernel says of a child or a socket, and a child's first steps."""
 
-import ctypes
 import os
 import resource
 import time
 from contextlib import suppress
 
+from gridsieve.system.children import set_adopting
+
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
 _REAPED_TICKS = slice(13, 15)  # likewise: the CPU time of the children that it has waited for
-_PR_SET_CHILD_SUBREAPER = 36
 _RLIMIT_LOCKS = 10  # a limit that is inherited, and that Linux no longer enforces
 _ADOPTERS: list[int] = []  # of this process's ancestors
 
@@ -45,7 +45,7 @@ def state(pid: int) -> str:
 
 def adopt_orphans() -> None:
     """Become the parent of any later descendant whose own parent exits."""
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    set_adopting(True)
     _ADOPTERS.append(os.getpid())
 
 
