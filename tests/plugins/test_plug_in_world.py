@@ -3,6 +3,7 @@
 import gc
 import sys
 from pathlib import Path
+from random import Random
 
 import pytest
 from machine_share import free_port
@@ -61,6 +62,30 @@ def test_each_live_controller_has_what_the_file_opened_or_started(shell, held):
 def test_so_has_each_run_of_a_sweep(shell, held):
     write(shell, *HOLDINGS[held])
     shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", 3, "--workers", 1, "--no-figures")
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize(
+    "top",
+    [
+        "import pandas",
+        "LOG = open('log', 'w')",
+        "import socket; SERVER = socket.create_server(('127.0.0.1', {port}))",
+    ],
+    ids=["library", "log", "port"],
+)
+def test_live_controllers_share_one_load_of_a_file_where_they_can_or_must(shell, top):
+    top = top.format(port=free_port()) + "; LOADER = os.getpid()"
+    write(shell, top, "open('loaders', 'ab', 0).write(b'%d ' % LOADER)")
+    shell(*RUN, *CRASH)
+    assert len(set((shell.folder / "loaders").read_text().split())) == 1
+
+
+def test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random(shell):
+    draw = "site.index or print(random.random(), file=open('draws', 'a'), flush=True)"
+    write(shell, "import random; random.seed(1)", draw)
+    shell("sweep", *RUN[1:4], *RUN[5:], *CRASH, "--seeds", 2, "--workers", 1, "--no-figures")
+    assert set((shell.folder / "draws").read_text().split()) == {str(Random(1).random())}
 
 
 def test_a_plug_in_that_changes_its_folder_does_not_move_the_run(shell):
@@ -124,7 +149,7 @@ def test_an_attack_cannot_reach_another_nodes_key(shell):
 @pytest.mark.serial
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its spare is forked too late")
 def test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load(shell):
-    write(shell, top="import time; LOG = open('log', 'a'); time.sleep(3)")
+    write(shell, top="import time; DATA = open(__file__); time.sleep(3)")
     shell(*RUN, *CRASH, "--slowdown", 1)
     rounds = gridsieve.open_run(shell.folder / "o").frame("rounds")
     assert len(rounds.query("node == 'isle/1' and round >= 60"))

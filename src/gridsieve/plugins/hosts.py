@@ -7,10 +7,11 @@ interpreters, so it has only what is on disk. No file ever runs in the caller's 
 import gc
 import hashlib
 import os
+import stat
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,6 +24,8 @@ from gridsieve.system import processes, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
+
+_ALLOCATOR_THREAD = b"jemalloc_bg_thd\n"  # importing PyArrow, or pandas, starts one
 
 
 class _Process:
@@ -80,12 +83,22 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
 
 
 def share(spec: str) -> None:
-    """Load a file for all later forks of this process, unless each must load it for itself."""
+    """Load a file for all later forks of this process, unless each must load it for itself.
+
+    Each cannot, if it takes something that only one process can have, such as a port.
+    """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(_be_silent) as helper:
-            survives = helper.call(_survives_a_fork, spec)
-        if survives:
+            is_shared = helper.call(_survives_a_fork, spec) or not _loads_again(spec)
+        if is_shared:
             load(spec, object)
+
+
+def _loads_again(spec: str) -> bool:
+    with Helper(_be_silent) as helper, suppress(InputError, Ended):
+        helper.call(_survives_a_fork, spec)
+        return True
+    return False
 
 
 def _be_silent() -> None:
@@ -96,7 +109,7 @@ def _be_silent() -> None:
 
 
 def _survives_a_fork(spec: str) -> bool:
-    """Load it. Forks would share the files that it leaves open, and lack its threads."""
+    """Load it. Forks would share their place in the files that it reads, and lack its threads."""
     before = _held()
     load(spec, object)
     gc.collect()
@@ -104,7 +117,17 @@ def _survives_a_fork(spec: str) -> bool:
 
 
 def _held() -> set[Path]:
-    return {Path.cwd(), *Path("/proc/self/fd").iterdir(), *Path("/proc/self/task").iterdir()}
+    """Forks can all write to one log, and an allocator looks after its own threads."""
+    held = {Path.cwd()}
+    for entry in [*Path("/proc/self/fd").iterdir(), *Path("/proc/self/task").iterdir()]:
+        with suppress(OSError):  # it has just been closed, or has ended
+            if entry.is_symlink():
+                matters = bool(entry.lstat().st_mode & stat.S_IRUSR)
+            else:
+                matters = (entry / "comm").read_bytes() != _ALLOCATOR_THREAD
+            if matters:
+                held.add(entry)
+    return held
 
 
 def _refuse_namesakes(spec: str, found: dict[str, Path], meant: dict[str, Path]) -> None:
