@@ -12,3 +12,5 @@ Found by a model that tested 8f5c3ec1. It cleared a converter that was polled mo
 
 A later model found that my mend dated a fault too widely. With dynamics, a row counted if the smoothed test failed within 200 rows either way, so one true fault made findings of all transients near it.
 A row now counts only if that test fails within its own delay afterwards. Asking both tests to fail in the same row lost a fault of three rows. The test is `test_a_fault_makes_no_findings_of_the_transients_around_it`.
+
+Another found that one missed poll, in a log stamped in whole seconds, paired rows of different instants. Rows within a tick now meet only those of a node with as many: `test_a_missed_poll_pairs_no_rows_of_different_instants`.

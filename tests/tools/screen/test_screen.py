@@ -198,3 +198,20 @@ def test_three_significant_digits_make_no_ammeter_stuck(tmp_path):
         log[what] = rows[f"{what}_pu"] * base
     pd.DataFrame(log).to_csv(tmp_path / "l.csv", index=False, float_format="%.3g")
     assert screen(grid, tmp_path / "l.csv").exit_code == 0
+
+
+def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path):
+    buses = [{"name": name, "rating_kw": 60, "load_kw": 20} for name in "abc"]
+    links = [*map(list, ("ab", "bc", "ca"))]
+    lines = [{"from": a, "to": b, "ohm": 0.15} for a, b in links]
+    grid = {
+        "rounds": 800,
+        "island": [{"name": "i", "buses": buses, "lines": lines, "links": links}],
+    }
+    step = {"at": 505, "do": "load", "nodes": ["i/b"], "scale": 4}
+    rows = pd.read_parquet(readings(grid | {"event": [step]}, tmp_path)[1])
+    rows = rows.assign(time_s=rows["round"] // 100)
+    kept = rows.query("round % 10 == 0 and not (round == 500 and node == 'i/b')")
+    kept.drop(columns="round").to_parquet(tmp_path / "l.parquet", index=False)
+    found = screen(grid, tmp_path / "l.parquet")
+    assert not found.findings and found.line_samples > 100

@@ -119,11 +119,12 @@ class Log:
 
     def _within_tick(self, rows: Array, seconds: Array) -> Array:
         """Rows of one time are one instant, unless they give a signal twice. Then they are spread
-        evenly over the clock's tick."""
+        evenly over the clock's tick, and meet only those of a node that has as many."""
         _, first, time, count = np.unique(seconds, True, True, True)
         given = (np.bincount(time, ~np.isnan(values[rows])) for values in self._logged.values())
         apart = np.any([counts > 1 for counts in given], axis=0)
-        return np.where(apart[time], (np.arange(len(rows)) - first[time]) / count[time], 0.0)
+        places = np.arange(len(rows)) - first[time] + 1 / np.pi  # which is no fraction of counts
+        return np.where(apart[time], places / count[time], 0.0)
 
     def _groups(self, ends: list[int]) -> Iterator[tuple[list[str], list[int]]]:
         """The rows of each node or line. If the headings name those, all rows at once."""
