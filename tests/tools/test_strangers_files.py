@@ -1,18 +1,34 @@
 """Files from somebody else reach nothing outside their place, and take little memory and time."""
 
 import os
+import re
 import shutil
+import struct
 import time
-from hashlib import sha256
+import tracemalloc
+import zlib
+from contextlib import suppress
+from itertools import count
 
+import msgspec
 import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from gridsieve import judge
 from gridsieve.errors import InputError
-from gridsieve.scenario import bursts, loads
+from gridsieve.gathering import absent, checkpoints
+from gridsieve.judge.island import IslandJudge
+from gridsieve.records import bulk, log, packing
+from gridsieve.records.info import saved_info
+from gridsieve.records.raw import ROW_SIZE
+from gridsieve.records.segment import Rows, Segment, SegmentKey, Start
+from gridsieve.runfolder import manifest
+from gridsieve.scenario import bursts, dumps, loads
+from gridsieve.system.unpacking import inflate
+from gridsieve.system.version import build
 
 MOST_BYTES, MOST_CPU_S, MOST_S = 2**30, 20, 60
 ISLAND = '[[island]]\nname = "a"\ncontrollers = 4\ndegree = 3\n'
@@ -28,8 +44,10 @@ def capped(shell, *words):
         process, end = psutil.Process(command.pid), time.monotonic() + MOST_S
         try:
             while command.poll() is None:
-                if process.memory_info().rss >= MOST_BYTES:
-                    raise MemoryError
+                with suppress(psutil.NoSuchProcess):  # a worker may end at any time
+                    for one in (process, *process.children()):
+                        if one.memory_info().rss >= MOST_BYTES:
+                            raise MemoryError
                 assert process.cpu_times().user < MOST_CPU_S and time.monotonic() < end
                 time.sleep(0.01)
         finally:
@@ -119,18 +137,121 @@ def test_a_sweep_whose_scenario_was_edited_is_not_exported(shell):
     assert "other figures" in refusal(shell, "export", "s")
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a profile takes 60 bytes a row")
 def test_a_profile_just_inside_the_limit_takes_little_memory(shell):
     repeat(shell.folder / "p.parquet", pa.table({"all": np.ones(10**6)}), 100)
     (shell.folder / "s.toml").write_text(NAMING["profile"].format("p.parquet"))
-    assert capped(shell, "check", "s.toml")[0] in (0, 2)
+    assert "unpacked, it is larger" in refusal(shell, "check", "s.toml")
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a run's tables have no limit")
-def test_a_run_folders_table_that_repeats_a_row_takes_little_memory(shell):
+@pytest.fixture
+def theirs(shell):
     shell("run", "small.toml", "--engine", "virtual", "--no-report", "--out", "run")
-    table, seal = shell.folder / "run/verdicts.parquet", shell.folder / "run/manifest.sha256"
-    before = sha256(table.read_bytes()).hexdigest()
-    repeat(table, pq.read_table(table).take(np.zeros(10**6, int)), 60)
-    seal.write_text(seal.read_text().replace(before, sha256(table.read_bytes()).hexdigest()))
-    assert capped(shell, "verify", "run", "--workers", 1)[0] in (2, 3)
+    return shell.folder / "run"
+
+
+@pytest.mark.parametrize("name", ["verdicts", "events", "rounds"])
+def test_a_run_folders_table_that_repeats_a_row_takes_little_memory(shell, theirs, name):
+    (path,) = manifest.table_files(table := theirs / f"{name}.parquet")
+    repeat(shell.folder / "part", pq.read_table(path).take(np.zeros(10**6, int)), 1)
+    path.unlink()
+    table.mkdir(exist_ok=True)
+    for number in range(60):
+        shutil.copy(shell.folder / "part", table / f"{number}.parquet")
+    manifest.write(theirs, sync=False)
+    for command in ("verify", "report", "export"):
+        assert "unpacked, it is larger" in refusal(shell, command, "run")
+
+
+@pytest.mark.parametrize(
+    ("name", "column", "command", "status"),
+    [
+        ("events", "node", "verify run", 2),
+        ("verdicts", "reason", "explain run isle/2", 2),
+        ("rounds", "status", "export run --csv", 2),
+        ("plant", "voltage", "verify run", 3),
+    ],
+)
+def test_nor_does_one_that_repeats_a_long_text(shell, theirs, name, column, command, status):
+    (path,) = manifest.table_files(theirs / f"{name}.parquet")
+    rows = pq.read_table(path).take(np.zeros(5000, int)).drop_columns(column)
+    text = pa.DictionaryArray.from_arrays(np.zeros(5000, "int32"), ["x" * 2**19])
+    repeat(path, rows.append_column(column, text), 1, store_schema=False)
+    manifest.write(theirs, sync=False)
+    assert capped(shell, *command.split())[0] == status
+
+
+def claim_rounds(folder, **more):
+    scenario = folder / "scenario.toml"
+    scenario.write_text(scenario.read_text().replace("rounds = 420", f"rounds = {10**8}"))
+    msgspec.structs.replace(saved_info(folder), rounds_run=10**8, **more).save(folder, sync=False)
+    manifest.write(folder, sync=False)
+
+
+def test_rounds_that_a_folder_only_claims_take_no_time(shell, theirs):
+    claim_rounds(theirs)
+    for command in ("export", "report", "gather", "verify"):
+        assert capped(shell, command, "run")[0] == 3, command
+    assert judge.judge(theirs).damage == [
+        "run.json tells of 100000000 rounds, and no row or fault goes beyond 420"
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each thinned round is judged")
+def test_nor_do_those_that_it_claims_to_have_thinned(theirs, monkeypatch):
+    def feed(self, block, feed=IslandJudge.feed, blocks=count()):  # noqa: B008
+        if next(blocks) > 100:
+            raise TimeoutError
+        feed(self, block)
+
+    claim_rounds(theirs, thinned={"isle": [(420, 10**8)]})
+    monkeypatch.setattr(IslandJudge, "feed", feed)
+    judge.judge(theirs, workers=1)
+
+
+def zeros():
+    """2 GiB, as a log packs them."""
+    return (2**31).to_bytes(4, "little") + packing.squeeze(bytes(2**24))[4:] * 128
+
+
+def edited(**fields):
+    def change(data):
+        parts = msgspec.msgpack.decode(data, type=bulk._Bulk)
+        return msgspec.msgpack.encode(msgspec.structs.replace(parts, **fields))
+
+    rows = [Rows(0, 0, 0, bytes(ROW_SIZE))]
+    return log.with_bulk(log.encode("run", Segment(SegmentKey(0, 0, 1), 1, rows)), change)
+
+
+FRAMES = {
+    "stores": lambda: edited(rest=zeros()),
+    "rows": lambda: edited(rounds=bulk._Records({0: 1}, b"", [(zeros(), zeros(), b"")])),
+    "places": lambda: edited(spans=packing.squeeze(struct.pack("<4q", 0, 0, 0, ROW_SIZE << 28))),
+    "number": lambda: log.encode("run", Segment(SegmentKey(0, 0, 2**29))),
+    "overlapping": lambda: struct.pack("<4sIQ", b"GSVL", 0, 2**22) * 2**19,
+}
+
+
+@pytest.mark.parametrize("kind", FRAMES)
+def test_a_log_takes_little_memory_and_time(shell, kind):
+    files = {"scenario.toml": dumps(loads(ISLAND)).encode()}
+    first = Segment(SegmentKey(0, 0, 0), start=Start(engine="virtual", files=files))
+    path = log.Log(shell.folder / "part", 0, 0, sync=False).path
+    path.write_bytes(log.encode("run", first) + FRAMES[kind]())
+    assert re.search("unpacked|more rows than", refusal(shell, "gather", "new", "part"))
+
+
+def test_so_do_a_kept_verdict_and_a_checkpoint(tmp_path):
+    stream = zlib.compressobj()
+    first, more = (stream.compress(bytes(2**24)) + stream.flush(zlib.Z_FULL_FLUSH) for _ in "12")
+    (tmp_path / "records").mkdir()
+    (tmp_path / "records/verdict").write_bytes(data := first + more * 80)
+    tracemalloc.start()
+    try:
+        with pytest.raises(InputError, match="unpacked, it is larger"):
+            absent.verdict(tmp_path)
+        with pytest.raises(InputError, match="unpacked, it is larger"):
+            next(checkpoints.decoded(build().encode() + data))
+        assert tracemalloc.get_traced_memory()[1] < MOST_BYTES / 8
+    finally:
+        tracemalloc.stop()
+    assert inflate(zlib.compress(large := bytes(2**25 + 1)), "it") == large

@@ -29,6 +29,7 @@ from gridsieve.records.segment import AFTER_THE_END, KeySpan, Start, to_spans
 from gridsieve.runfolder import manifest, names, series
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
+from gridsieve.system.unpacking import inflate
 
 _FILE = Path(FOLDER, names.GIVEN)
 _UNJUDGED = (
@@ -181,7 +182,8 @@ def _wanted(folder: Path, info: RunInfo, islands: Collection[str]) -> set[str]:
 
 def _read(folder: Path) -> _Given:
     try:
-        return msgspec.msgpack.decode(zlib.decompress((folder / _FILE).read_bytes()), type=_Given)
+        data = inflate((folder / _FILE).read_bytes(), folder / _FILE)
+        return msgspec.msgpack.decode(data, type=_Given)
     except (ValueError, zlib.error):
         advice = "Gather all hosts' logs to do without it"
         raise SimulatorError(f"{folder / _FILE}: this is damaged. {advice}") from None

@@ -13,6 +13,7 @@ from gridsieve.judge.case import Case
 from gridsieve.records.segment import KeySpan, SegmentKey
 from gridsieve.runfolder.assembly import Bookmark
 from gridsieve.runfolder.series import Span
+from gridsieve.system.unpacking import inflate
 from gridsieve.system.version import build
 
 Life = tuple[int, int]  # a host, and the first round of one of its starts
@@ -44,7 +45,9 @@ class Checkpoint(Struct, array_like=True):
 def decoded(data: bytes) -> Iterator[Checkpoint]:
     """None, if other code has written it."""
     if data.startswith(code := build().encode()):
-        yield msgpack.decode(zlib.decompress(data.removeprefix(code)), type=Checkpoint)
+        yield msgpack.decode(
+            inflate(data.removeprefix(code), "a checkpoint in the log"), type=Checkpoint
+        )
 
 
 def digest(case: Case) -> bytes:

@@ -25,6 +25,7 @@ from gridsieve.scenario.model import Event, Island, Scenario
 
 _KIND_KEYS = {"hijack": "attack", "sensor": "fault", "disk": "fault", "crash": "disk"}
 _EVENT_COLUMNS = ("event", "round", "until", "do", "node", "kind", "first_lie")
+_MOST_EMPTY_ROUNDS = 100_000  # at the end. Each takes as long to judge as one that has rows.
 _AWAY = ("restart", "lost", "no_plant")  # faults under which an event may go unrecorded
 
 
@@ -179,7 +180,7 @@ class Case:
 def split(
     folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[Damage]
 ) -> list[Case]:
-    """The cases of the islands that ran; none if there is no telling which events happened."""
+    """The cases of the islands that ran; none if there is no telling what happened."""
     keyed = {"rounds": "node", "plant": "node", "claims": "node", "verdicts": "observer"}
     lacks = unrecorded(folder)
     if "buses" not in lacks.tables and any(island.plain_buses for island in scenario.islands):
@@ -220,7 +221,18 @@ def split(
     own_hits, own_faults = _by_island(hits), _by_island(faults)
     for name, case in cases.items():
         case.add(own_hits[name], own_faults[name])
+    reach = max(map(_reach, cases.values()), default=NEVER)
+    if max((case.rounds for case in cases.values()), default=0) > reach + _MOST_EMPTY_ROUNDS:
+        words = f"tells of {run.rounds_run} rounds, and no row or fault goes beyond {reach}"
+        damage.append(Damage.of("run.json", words))
+        return []
     return [case for case in cases.values() if case.rounds > 0]
+
+
+def _reach(case: Case) -> int:
+    """The round after the last that the island has a row of, or a reason to have none."""
+    ends = [group.last + 1 for groups in case.groups.values() for group in groups]
+    return max([0, *ends, *(f.until for f in case.faults), *(g.until for g in case.run.gone)])
 
 
 def _by_island(spans: list[_Span]) -> dict[str, list[_Span]]:

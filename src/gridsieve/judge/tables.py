@@ -18,7 +18,9 @@ import pyarrow.parquet as pq
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.runfolder.manifest import table_files
-from gridsieve.runfolder.tables import reader
+from gridsieve.runfolder.tables import SMALL, reader, require_room
+from gridsieve.scenario.parquet import CELL_BYTES, coded_sizes
+from gridsieve.system.unpacking import Allowance
 
 Rows = dict[str, Array]
 UNKNOWN = -1  # the code of a word that the reader was not given
@@ -31,6 +33,8 @@ class Group(NamedTuple):
     last: int
     path: Path
     number: int
+    rows: int
+    file_bytes: int
 
 
 @contextmanager
@@ -57,7 +61,12 @@ def records(
     table: Path, columns: Sequence[str], problems: list[Damage]
 ) -> Iterator[tuple[Any, ...]]:
     """The rows of a small table."""
+    allowance, paths = Allowance(table), []
     for path in table_files(table):
+        with reading(path, table.parent, problems):
+            require_room(path, allowance=allowance)
+            paths.append(path)
+    for path in paths:
         with reading(path, table.parent, problems), _open(path) as file:
             for batch in file.iter_batches(columns=list(columns), use_threads=False):
                 yield from zip(*(batch.column(name).to_pylist() for name in columns), strict=True)
@@ -72,14 +81,19 @@ def numbers(table: Path, column: str) -> Array:
 def locate(table: Path, key: str, problems: list[Damage] | None = None) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it."""
     found: dict[str, list[Group]] = defaultdict(list)
+    allowance = Allowance(table)
     for path in table_files(table):
-        with reading(path, table.parent, problems), _open(path, [key]) as file:
+        with reading(path, table.parent, problems), _coded(path, [key], [key]) as file:
+            if table.stem in SMALL:
+                require_room(path, allowance=allowance)
+            size, columns = path.stat().st_size, range(file.metadata.num_columns)
             place = {name: at for at, name in enumerate(file.schema.names)}["round"]
             for number in range(file.num_row_groups):
                 rounds: Any = file.metadata.row_group(number).column(place).statistics
                 span = (rounds.min, rounds.max) if rounds and rounds.has_min_max else (0, NEVER)
-                group = Group(int(span[0]), int(span[1]), path, number)
+                Allowance(path).spend(size, coded_sizes(file, [number], columns))
                 names = file.read_row_group(number, [key], use_threads=False).column(key)
+                group = Group(int(span[0]), int(span[1]), path, number, len(names), size)
                 words = (
                     word for part in _dictionaries(names) for word in part.dictionary.to_pylist()
                 )
@@ -115,8 +129,15 @@ class Cursor:
     def between(self, start: int, stop: int) -> Rows:
         """The rows of these rounds, in the order of the files. Nulls come as NaN."""
         self._loaded = [(group, rows) for group, rows in self._loaded if group.last >= start]
+        due = []
         while self._waiting and self._waiting[-1].first < stop:
-            group = self._waiting.pop()
+            due.append(self._waiting.pop())
+        if due:
+            held = [*due, *(group for group, _ in self._loaded)]
+            packed = sum({group.path: group.file_bytes for group in held}.values())
+            sizes = (group.rows * len(self._none) * CELL_BYTES for group in held)
+            Allowance(due[0].path).spend(packed, sizes)
+        for group in due:
             with reading(group.path, self._folder, self.problems):
                 self._loaded.append((group, self._decode(group)))
         if not self._waiting:
@@ -129,7 +150,7 @@ class Cursor:
 
     def _decode(self, group: Group) -> Rows:
         if self._file is None or self._file[0] != group.path:
-            self._file = group.path, _open(group.path, list(self._words))
+            self._file = group.path, _coded(group.path, list(self._words), self._none)
         table = self._file[1].read_row_group(group.number, list(self._none), use_threads=False)
         return decoded(table, self._numbers, self._words, self._optional)
 
@@ -171,6 +192,16 @@ def joined(parts: Sequence[Rows]) -> Rows:
 
 def _open(path: Path, words: list[str] | None = None) -> pq.ParquetFile:
     return reader(path, read_dictionary=words, pre_buffer=False, page_checksum_verification=True)
+
+
+def _coded(path: Path, words: list[str], wanted: Container[str]) -> pq.ParquetFile:
+    """The file, if none of the wanted columns would spell a text out for each row."""
+    file = _open(path, words)
+    for leaf in map(file.schema.column, range(file.metadata.num_columns)):
+        name = leaf.path.partition(".")[0]
+        if leaf.physical_type == "BYTE_ARRAY" and name in wanted and leaf.path not in words:
+            raise TypeError(f"its column {name} has the wrong type")
+    return file
 
 
 def _select(rows: Rows, wanted: Array) -> Rows:

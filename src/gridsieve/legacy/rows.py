@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from gridsieve.records import packing
 from gridsieve.records.raw import Notes
 from gridsieve.records.segment import PLANT, Rows, Segment
 
@@ -27,6 +28,7 @@ class _Bulk(msgspec.Struct, array_like=True):
 
 def decode(packed: memoryview, size: int, islands: Container[int], segment: Segment) -> None:
     """Fill the segment with these islands' part, in today's form."""
+    packing.require_room(len(packed), [size])
     bulk = msgspec.msgpack.decode(pa.Codec("zstd").decompress(packed, size), type=_Bulk)
     planes = [
         np.frombuffer(data, np.uint8).reshape(width, -1)

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gridsieve.errors import InputError
 from gridsieve.records import layouts, packing, rounding
 from gridsieve.records.parcel import Parcel, Records
 from gridsieve.records.raw import first_round
@@ -90,7 +91,7 @@ def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
 
 def decode(data: memoryview, islands: Container[int], segment: Segment) -> dict[int, int]:
     """Fill the segment with these islands' part. Returns the ``plant_sizes`` that it was given."""
-    bulk = msgspec.msgpack.decode(data, type=_Bulk)
+    bulk = _bounded(data)
     parcels = _parcels(bulk, islands, segment)
     left = {island: one.rows for island, one in parcels.items() if one.rows is not None}
     for island, node, first, size in _spans(bulk, islands).T.tolist():
@@ -110,13 +111,24 @@ def parcels(
     data: memoryview, islands: Container[int], segment: Segment, rows: bool
 ) -> dict[int, Parcel]:
     """Like ``decode``, but by island. Without ``rows``, only the notes in JSON are unpacked."""
-    bulk = msgspec.msgpack.decode(data, type=_Bulk)
+    bulk = _bounded(data)
     return _parcels(bulk if rows else _bare(bulk, bulk.tabled), islands, segment)
 
 
 def without_rows(tabled: int, data: memoryview) -> bytes:
     """Claims, traces, scores and checkpoints go too."""
     return msgspec.msgpack.encode(_bare(msgspec.msgpack.decode(data, type=_Bulk), tabled))
+
+
+def _bounded(data: memoryview) -> _Bulk:
+    bulk = msgspec.msgpack.decode(data, type=_Bulk)
+    sizes = [packing.length(bulk.rest), packing.length(bulk.spans)]
+    for name, kind in ({"rounds": layouts.ROW, "plant": _FLOAT} | layouts.NOTED).items():
+        own: _Records = getattr(bulk, name)
+        codes = (packing.length(plane) for column in own.columns for plane in column[:2])
+        sizes.append(max([sum(map(abs, own.counts.values())), *codes]) * kind.itemsize)
+    packing.require_room(len(data), sizes)
+    return bulk
 
 
 def _bare(bulk: _Bulk, tabled: int) -> _Bulk:
@@ -166,6 +178,8 @@ def _spans(bulk: _Bulk, islands: Container[int]) -> NDArray[np.int64]:
 def _add_rows(found: dict[int, Parcel], bulk: _Bulk, spans: NDArray[np.int64]) -> None:
     islands, nodes, firsts, sizes = spans
     counts, start = sizes // layouts.ROW.itemsize, 0
+    if counts.sum(dtype=float) > sum(bulk.rounds.counts.values()):
+        raise InputError("a segment of the log places more rows than it has")
     cells = np.repeat([firsts - (counts.cumsum() - counts), nodes], counts, axis=1)
     cells[0] += np.arange(cells.shape[1])
     for island, rows in _unpack(bulk.rounds, layouts.ROW, set(islands.tolist())).items():

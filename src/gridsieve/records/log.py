@@ -41,6 +41,7 @@ from gridsieve.records.parcel import Parcel
 from gridsieve.records.raw import FOLDER, LOG_NAMES, first_round
 from gridsieve.records.segment import KeySpan, Segment, SegmentKey
 from gridsieve.system import folders
+from gridsieve.system.unpacking import Allowance
 
 _FIRST_FORMAT = 2  # format 1 had no log
 _MAGIC = b"GSVL"
@@ -49,6 +50,7 @@ _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its
 _HEAD = Struct("<H16sIqQqIIQQ")
 _START = _LEAD.size + _HEAD.size
 _PLACED = Struct("<IqQqIIIIIHIQI")  # of an index: most of a head, the file, the offset and the size
+_PLACE_BYTES = 12  # that an index works with for each number, even of a segment that it lacks
 _FILES = 32  # a file is full at this fraction of its log, within these sizes
 _LEAST_FILE_BYTES, _MOST_FILE_BYTES = 64 << 10, 16 << 20
 
@@ -109,6 +111,7 @@ class Index(Mapping[SegmentKey, LogEntry]):
         self._files: dict[Path, int] = {}
         self._paths: list[Path] = []
         self._rows = bytearray()
+        self._allowance = Allowance("the log's index")
         # By host and incarnation, and then by number: its row, or -1.
         self._places: dict[tuple[int, int], array[int]] = defaultdict(lambda: array("i"))
 
@@ -130,7 +133,9 @@ class Index(Mapping[SegmentKey, LogEntry]):
         if (file := self._files.setdefault(path, len(self._paths))) == len(self._paths):
             self._paths.append(path)
         places = self._places[key.host, key.incarnation]
-        places += array("i", [-1]) * (key.number + 1 - len(places))
+        more = max(key.number + 1 - len(places), 0)
+        self._allowance.spend(size, [more * _PLACE_BYTES])
+        places += array("i", [-1]) * more
         if places[key.number] < 0:
             places[key.number] = len(self)
         at, span = places[key.number] * _PLACED.size, (islands.start, islands.stop)
@@ -352,13 +357,16 @@ def entries(path: Path, offset: int = 0) -> Iterator[LogEntry]:
     """Every intact frame in a log file, from this byte on."""
     with folders.naming(path), path.open("rb") as file:
         end = os.fstat(file.fileno()).st_size
+        (allowance := Allowance(path)).spend(end, [])  # damaged frames may overlap
         while offset + _START <= end:
             file.seek(offset)
             magic, _, length = _LEAD.unpack(file.read(_LEAD.size))
             size = _LEAD.size + length
             file.seek(offset)
+            frame = file.read(size) if magic == _MAGIC and offset + size <= end else b""
+            allowance.spend(0, [len(frame)])
             try:
-                found = head(file.read(size) if magic == _MAGIC and offset + size <= end else b"")
+                found = head(frame)
             except ValueError:
                 offset = _next_magic(file, offset + 1, end)
             except InputError as error:

@@ -9,6 +9,7 @@ A column of floats becomes a 16-bit code for each value:
 The codes' low bytes, their high bytes and the literals are each compressed with zstd.
 """
 
+from collections.abc import Iterable
 from typing import Any, Final
 
 import numpy as np
@@ -16,6 +17,7 @@ import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
 from gridsieve.records.rounding import Floats
+from gridsieve.system.unpacking import Allowance
 
 Packed = tuple[bytes, bytes, bytes]
 Mask = NDArray[np.bool_]
@@ -34,8 +36,17 @@ def squeeze(data: bytes) -> bytes:
     return data and len(data).to_bytes(_LENGTH_BYTES, "little") + _ZSTD.compress(data, asbytes=True)
 
 
+def require_room(packed_bytes: int, unpacked_bytes: Iterable[int]) -> None:
+    Allowance("a segment of the log").spend(packed_bytes, unpacked_bytes)
+
+
+def length(data: bytes) -> int:
+    """Once it is expanded."""
+    return int.from_bytes(data[:_LENGTH_BYTES], "little")
+
+
 def expand(data: bytes) -> bytes:
-    size = int.from_bytes(data[:_LENGTH_BYTES], "little")
+    require_room(len(data), [size := length(data)])
     return data and _ZSTD.decompress(memoryview(data)[_LENGTH_BYTES:], size, asbytes=True)
 
 

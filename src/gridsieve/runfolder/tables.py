@@ -14,8 +14,10 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from gridsieve.records.faults import Fault
+from gridsieve.scenario import parquet
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
+from gridsieve.system.unpacking import Allowance
 
 # A reader of one island decodes each row group that it has a part in.
 _GROUPS, _LEAST_GROUP_ROWS, _MOST_GROUP_ROWS = 64, 1 << 10, 1 << 16
@@ -39,6 +41,7 @@ _SCHEMAS: dict[str, dict[str, pa.DataType]] = {
         **dict.fromkeys(["node", "peer", "kind", "detail"], _TEXT),
     },
 }
+SMALL = tuple(_SCHEMAS)
 
 Row = tuple[int | str | None, ...]
 Lies = dict[tuple[int, str, str], dict[str, int]]  # event, liar, receiver: each stage's round
@@ -94,6 +97,16 @@ def write(
             if (table := pa.Table.from_batches(parts, schema)).num_rows:
                 size = min(max(table.num_rows // _GROUPS, _LEAST_GROUP_ROWS), _MOST_GROUP_ROWS)
                 file.write_table(table, size)
+
+
+def require_room(
+    path: Path, groups: Sequence[int] | None = None, allowance: Allowance | None = None
+) -> None:
+    """Before a file, or these row groups of it, are read with its texts spelled out."""
+    with reader(path) as file:
+        groups = range(file.num_row_groups) if groups is None else groups
+        sizes = parquet.sizes(file, groups, range(file.metadata.num_columns))
+        (allowance or Allowance(path)).spend(path.stat().st_size, sizes)
 
 
 def reader(path: Path, **options: Any) -> pq.ParquetFile:

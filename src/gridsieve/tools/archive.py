@@ -22,7 +22,7 @@ from gridsieve.legacy.folders import law_of, unrecorded
 from gridsieve.records.faults import KINDS, lost_disk
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest, names
-from gridsieve.runfolder.damage import Damage
+from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
@@ -220,11 +220,16 @@ class Archive:
             has_verdicts=self._has_verdicts,
         )
 
-    def cases(self, faults: list[OutsideFault]) -> list[case.Case]:
-        """The islands as the judge takes them; none if the events are unreadable."""
+    def cases(
+        self, faults: list[OutsideFault], damage: list[Damage] | None = None
+    ) -> list[case.Case]:
+        """The islands as the judge takes them. ``damage`` that is collected may leave none."""
         placed = outside.place(faults, self.folder / outside.FILE_NAME, self.scenario, self._run)
-        rows = outside.added(placed, measured.read(self.folder, self.scenario, self._run, []))
-        return case.split(self.folder, self.scenario, self._run, rows, [])
+        found: list[Damage] = []
+        rows = outside.added(placed, measured.read(self.folder, self.scenario, self._run, found))
+        cases = case.split(self.folder, self.scenario, self._run, rows, found)
+        raise_or_collect(self.folder, found, damage)
+        return cases
 
     def _read_unlisted(self) -> dict[str, list[ArchivedHit]]:
         hits = as_hits(measured.read(self.folder, self.scenario, self._run, []))

@@ -44,9 +44,11 @@ from gridsieve.scenario.tables.cells import (
     tidy,
     without_index_name,
 )
+from gridsieve.system.unpacking import Allowance
 
 _HEAD_CHARACTERS = 2**22  # hold those rows
 _BULK_BYTES = 2**18  # from here on, Arrow's reader is worth a try
+_ROW_BYTES = 64  # that a reader works with, for a row's time and round
 _SAMPLE_CELLS = 20_000  # looked at to learn the decimal mark
 _UNIT_COLUMN = re.compile(r"(eng(ineering)?)?units?(ofmeasure(ment)?)?|uom|einheit|measurement")
 
@@ -338,6 +340,10 @@ class Table:
         try:
             file = pq.ParquetFile(pa.BufferReader(content))
             self._check_length(file.metadata.num_rows)
+            groups = map(file.metadata.row_group, range(file.num_row_groups))
+            Allowance(self.place.file).spend(
+                len(content), (_ROW_BYTES * g.num_rows for g in groups)
+            )
             most = limits.FILE_BYTES if self._most_rows is None else limits.UNPACKED_GRID_BYTES
             table = parquet.unpack(file, most, self.place)
         except (pa.ArrowException, OSError) as error:

@@ -111,7 +111,7 @@ def _grid_alone(case: Case) -> Setting:
 def paired(first: Run, second: Run) -> list[tuple[Case, Case]]:
     """The islands that ran in both."""
     one, other = (
-        {case.island.name: case for case in Archive(run.folder).cases(run.verdict.outside)}
+        {case.island.name: case for case in Archive(run.folder).cases(run.verdict.outside, [])}
         for run in (first, second)
     )
     return [(case, other[name]) for name, case in one.items() if name in other]

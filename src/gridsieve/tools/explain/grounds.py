@@ -1,5 +1,7 @@
 """Why a node was `suspect` or `faulty`. No controller stores that, so the run's tables show it."""
 
+from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
@@ -12,6 +14,8 @@ from gridsieve.control.params import READING_LIFE_ROUNDS
 from gridsieve.control.sensing.sensors import droop_room
 from gridsieve.control.site import Accuracy, Make
 from gridsieve.records.evidence import apart
+from gridsieve.runfolder.tables import require_room
+from gridsieve.system.unpacking import Allowance
 from gridsieve.tools.archive import IslandArchive
 from gridsieve.tools.explain.audit import Charges
 
@@ -39,8 +43,13 @@ def grounds(
 def _rows(archived: IslandArchive, table: str, node: str, round: int) -> list[Row]:
     """A node's rows in the time for which a doubt lasts. None, if the table is damaged."""
     recent = (pc.field("round") >= round - READING_LIFE_ROUNDS) & (pc.field("round") <= round)
+    path = archived.folder.absolute() / f"{table}.parquet"
+    allowance = Allowance(path)
     try:
-        path = archived.folder.absolute() / f"{table}.parquet"
+        parts: Iterable[Any] = pq.ParquetDataset(path).fragments
+        for part in parts:
+            groups = [group.id for group in part.subset(recent).row_groups]
+            require_room(Path(part.path), groups, allowance)
         return pq.read_table(path, filters=recent & (pc.field("node") == node)).to_pylist()
     except (OSError, pa.ArrowException):
         return []

@@ -94,7 +94,7 @@ def _publish(
     damaged = not verdict.islands or bool(verdict.damage)
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
-        cases = archive.cases(verdict.outside)
+        cases = archive.cases(verdict.outside, [])
         entries = _entries(archive, cases, verdict, damaged)
         chosen = _choose(entries, island, folder) if cases else []
         shown = chosen[: fitting([entry.archived.island for entry in chosen])]
@@ -144,7 +144,7 @@ def figure(folder: Path, verdict: Verdict, name: str, island: str | None, units:
         if given not in known:
             raise InputError(f"there is no {kind} {given!r}; choose from {', '.join(known)}")
     archive = Archive(folder)
-    if not (verdict.islands and (cases := archive.cases(verdict.outside))):
+    if not (verdict.islands and (cases := archive.cases(verdict.outside, []))):
         raise InputError(f"{folder}: {'; '.join(verdict.inconclusive)}")
     entry = _choose(_entries(archive, cases, verdict, damaged=False), island, folder)[0]
     return Drawing([(cases[entry.number], entry.archived)]).figure(name, units)

@@ -1,0 +1,15 @@
+# A stranger's run folder or profile took all memory or time
+
+Found by the models that mended the same mistake in a scenario's tables. A table of a few kilobytes with 60 million rows, and a profile with 100 million, took gigabytes. So did a log's segment that stated a large length, count or number. A folder whose `run.json` was edited to claim 100 million rounds kept `verify`, `report`, `gather` and `export` busy until they were killed.
+
+**Cause.** Each reader believed the sizes that a file states. The manifest is no defence, since whoever edits a folder can write that too.
+
+**Fix.** One rule, in `system/unpacking.py`: what is in memory together may unpack to 1 GiB plus 100 times its packed size. Tables, segments, the log's index, checkpoints, the kept verdict and a profile's rows are counted before they are unpacked. A `run.json` that claims 100,000 rounds more than any row or fault tells of is named as damaged. `export` used to pass over such damage, and wrote an empty data set with status 0. It now fails.
+
+**Test.** tests/tools/test_strangers_files.py, under a cap on memory and time.
+
+**Cost.** A Parquet profile of over 16 million rows is refused if it takes less than about a byte for each further row and a half.
+
+**What would not do.** A fixed limit refuses the faults of a long soak, and a fixed ratio refuses a calm run. A limit for each whole file refuses a run with many liars, so long tables are counted by the rounds that are read together. The first version counted a short table's files as it read them, and had spelled out a gigabyte by the time that it refused.
+
+**Open.** A thinned round takes as long to judge as any other, and an honest soak may have thinned nearly all of its rounds. So a small folder that claims to have done that, or to have had a long fault, still takes hours. The judge would have to step over such spans. The test is marked as expected to fail. A Parquet footer that understates its pages, and the counts inside a checkpoint, are not checked, and have no test.
