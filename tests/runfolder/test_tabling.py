@@ -73,14 +73,14 @@ def test_a_kill_at_any_step_loses_nothing(start, expected, tmp_path):
         own = shutil.copytree(start, tmp_path / "own")
         if not killed_at(step, own, [], sync=True):
             break
-        if step % 4 == 0 and log.files(own) and logged_rounds(own)[:1] == [900]:
+        if log.files(own) and logged_rounds(own)[:1] == [900]:
             partly += 1
             gather(tmp_path / f"new-{step}", [own], workers=1)
             assert records(tmp_path / f"new-{step}") == expected
         gather(own, workers=1)
         assert records(own) == expected, step
         shutil.rmtree(own)
-    assert partly > 1
+    assert partly > 5
 
 
 @pytest.fixture
