@@ -8,9 +8,11 @@ import json
 import os
 import random
 
+import numpy as np
 import pytest
 from follow_rigs import Host, as_live, frames_of
 from log_rigs import save
+from msgspec.structs import replace
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
@@ -18,9 +20,11 @@ from gridsieve.engine.live.concluding import give_verdict
 from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
-from gridsieve.records import log
+from gridsieve.records import layouts, log
 from gridsieve.records.info import saved_info
 from gridsieve.records.observations import Thinned
+from gridsieve.records.segment import Host as Machine
+from gridsieve.runfolder import sizes
 
 SEEDS = range(*map(int, os.environ.get("GRIDSIEVE_SEEDS", "0:3").split(":")))
 ROUNDS, ISLANDS = 4500, "ab"
@@ -60,9 +64,13 @@ def drawn_plan(draw):
 
 
 def played(plan, segments, folder, index):
+    return followed(plan, [one for one in segments if one.key.host == index], folder, index)
+
+
+def followed(plan, segments, folder, index=0):
     """The host, once it has logged these and whatever its judge has ordered."""
     host = Host(folder, plan, index)
-    for segment in (one for one in segments if one.key.host == index):
+    for segment in segments:
         segment.observations += [one for one in host.findings if isinstance(one, Thinned)]
         host.findings.clear()
         host.take(log.encode("a run", segment))
@@ -121,3 +129,43 @@ def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(se
     gives_the_answers("gather", "run")
     assert len(json.loads((out / "summary.json").read_bytes())["outside"]) == 1
     assert (before <= results(out)) == bool(saved_info(out).thinned)
+
+
+def spread(top, events=()):
+    """An island's segments in pairs, as if host 1 had run all of its controllers but the first."""
+    island = {"name": "a", "controllers": 5, "degree": 4}
+    keys = {"rounds": ROUNDS, "island": [island], "event": [*events]}
+    plan = scenarios.from_dict(keys)
+    pairs, nodes = [], plan.islands[0].nodes
+    for one in as_live(frames_of(plan, top / "virtual", rounds=100), plan):
+        if one.start:
+            one.start.hosts = [Machine("h0", nodes[:1], ["a"]), Machine("h1", nodes[1:], [])]
+        mate = replace(one, key=replace(one.key, host=1), notes=[], stores=[], observations=[])
+        mate.rows = [rows for rows in one.rows if rows.node > 0]
+        one.rows = [rows for rows in one.rows if rows.node <= 0]
+        pairs.append((one, mate))
+    return scenarios.from_dict(keys | {"disk_budget_gb": 1e-4}), pairs
+
+
+def test_a_break_in_a_log_that_comes_late_is_not_thinned_unseen(tmp_path):
+    cut = {"at": 600, "until": 4200, "do": "cut", "nodes": ["a/0"]}
+    plan, pairs = spread(tmp_path, [cut])
+    rows = np.frombuffer(pairs[20][1].rows[0].data, layouts.ROW).copy()
+    rows["est_share"] = 9.0
+    pairs[20][1].rows[0].data = rows.tobytes()
+    segments = [one for pair in pairs for one in pair]
+    gather(save(tmp_path / "whole", segments), workers=1, sync=False)
+    assert judge.judge(tmp_path / "whole", workers=1).promises["range"] == "broken"
+
+    segments.sort(key=lambda one: 4200 if one.key.host and 600 < one.rounds < 4200 else one.rounds)
+    gather(followed(plan, segments, tmp_path / "run").folder, workers=1, sync=False)
+    assert judge.judge(tmp_path / "run", workers=1).promises["range"] == "broken"
+
+
+def test_a_spread_islands_budget_counts_the_logs_of_all_its_hosts(tmp_path):
+    plan, pairs = spread(tmp_path)
+    segments = [one for pair in pairs for one in pair]
+    logged = sum(len(log.encode("a run", one)) for one in segments)
+    plan = replace(plan, disk_budget_gb=(1.5 * logged + 5 * sizes.STORE_BYTES) / 1e9)
+    host = followed(plan, segments, tmp_path / "run")
+    assert gather(host.folder, workers=1, sync=False).thinned

@@ -6,6 +6,7 @@ from log_rigs import gathered, life, pair, records, rows
 
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.gathering.gather import gather
+from gridsieve.gathering.logs import Logs
 from gridsieve.gathering.thinning import Thinner
 from gridsieve.records import log
 from gridsieve.records.observations import Thinned
@@ -59,8 +60,8 @@ def test_the_folder_is_the_same_however_far_the_thinning_got(tmp_path, monkeypat
 
 def test_a_log_that_has_passed_its_budget_says_so_once(tmp_path, monkeypatch):
     thinner, _ = written(tmp_path, monkeypatch)
-    assert thinner.warning(1, 4, 3000) == []
-    (note,) = thinner.warning(0, 4, 3000) + thinner.warning(0, 4, 3200)
+    assert thinner.warning([1], 4, 3000) == []
+    (note,) = thinner.warning([0], 4, 3000) + thinner.warning([0], 4, 3200)
     assert note.text.startswith("round 3000: the records have passed their budget")
 
 
@@ -89,3 +90,20 @@ def test_a_log_is_gathered_though_it_is_thinned_meanwhile(tmp_path, monkeypatch)
     monkeypatch.setattr(log, "index", index)
     gather(tmp_path / "new", [tmp_path / "own"], workers=1, sync=False)
     assert records(tmp_path / "new") == records(tmp_path / "calm")
+
+
+def test_a_judge_misses_no_segment_of_a_file_that_closed_while_it_worked(tmp_path, monkeypatch):
+    segments = life(SCENARIO, 0, range(3000), step=100)
+    frames = [log.encode("a run", one) for one in segments]
+    monkeypatch.setattr(log, "_LEAST_FILE_BYTES", sum(map(len, frames[:26])))
+    own, logs, thinner = log.Log(tmp_path, 0, 0, sync=False), Logs(tmp_path), Thinner(SCENARIO)
+    own.append(*frames[:24])
+    logs.update()
+    for entry in logs.unseen:
+        thinner.see(entry)
+    for frame in frames[24:]:
+        own.append(frame)
+    segments[23].observations = [Thinned(GONE.start, GONE.stop, 1)]
+    list(thinner.obey(segments))
+    logs.update()
+    assert [entry.head.key for entry in logs.unseen] == [one.key for one in segments[24:]]

@@ -12,6 +12,7 @@ from gridsieve.faults import weather
 from gridsieve.gathering import losses, renumbering
 from gridsieve.gathering.history import History
 from gridsieve.gathering.measured import Measured, measure
+from gridsieve.gathering.spans import Spans
 from gridsieve.gathering.witness import Witness
 from gridsieve.judge import hosts
 from gridsieve.records.faults import THINNED, Fault
@@ -105,6 +106,20 @@ class Course:
     def segments(self, number: int) -> list[KeySpan]:
         own = self.hosts(number)
         return [span for span in self.history.segments if span[0] in own]
+
+    def unlogged(self, number: int) -> Iterator[Span]:
+        """The rounds of which one of the island's hosts may have rows that are not here."""
+        for host in self.hosts(number):
+            lives = [one for one in self.history.incarnations.values() if one.host == host]
+            logged = Spans(
+                (one.first_round, (one.successor or NEVER) if one.end else one.rounds)
+                for one in lives
+            )
+            yield from Spans([(0, NEVER)]) - logged
+            yield from (hole for one in lives for hole in one.holes)
+
+    def controllers(self, host: int) -> int:
+        return len(self.info.hosts[host].nodes) if self.live else self.scenario.islands[host].size
 
     def run(self, number: int) -> RunInfo:
         return self._runs[self._name(number)]

@@ -148,10 +148,10 @@ class Follower:
                 for at, one in self._passes.items()
                 if host in course.hosts(at) and not one.resuming
             }
-            yield from (orders := self._thinner.order(host, own))
-            if own and not orders:
-                controllers = sum(self._scenario.islands[number].size for number in own)
-                yield from self._thinner.warning(host, controllers, reached[host])
+            hosts = {at for number in own for at in course.hosts(number)}
+            if controllers := sum(map(course.controllers, hosts)):
+                orders = self._thinner.order(hosts, controllers, own)
+                yield from orders or self._thinner.warning(hosts, controllers, reached[host])
 
     @cached_property
     def _thinner(self) -> Thinner:

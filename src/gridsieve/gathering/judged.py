@@ -149,7 +149,7 @@ class JudgePass(Pass):
                 self._found_in.append((first, self.judge.judged))
 
     def eventful(self) -> list[Span]:
-        """The rounds with a finding, and those in which more than a load or a limit changed."""
+        """The rounds with a finding, with unseen rows, or with a change of no load or limit."""
         case = self._known
         moments = [hit.first_lie for hit in case.hits if hit.first_lie is not None]
         hits = [hit for hit in case.hits if hit.event.do not in ("load", "limit")]
@@ -158,7 +158,8 @@ class JudgePass(Pass):
         ]
         moments += [at for hit in hits for at in (hit.start, hit.until)]
         moments += [at for fault in faults for at in (fault.start, fault.until)]
-        return [*self._found_in, *((at, at) for at in (0, *moments, *self._rows.isolations))]
+        changes = ((at, at) for at in (0, *moments, *self._rows.isolations))
+        return [*self._found_in, *self._course.unlogged(self.number), *changes]
 
     def close(self, disks: Sequence[Disk]) -> IslandResult:
         result = super().close(disks)

@@ -61,9 +61,13 @@ class Logs:
         """Returns the hosts of the new segments."""
         self.unseen = []
         for path in log.files(self._folder, self._only, but=self._closed):
+            known = set()
             if log.is_closed(path):
                 self._closed.add(path.name)
-            if entries := list(log.entries(path, self._read[path])):
+                self._read[path] = 0  # it may have been thinned since, which moves its frames
+                known = set(from_spans(self._held[path]))
+            intact = log.entries(path, self._read[path])
+            if entries := [entry for entry in intact if entry.head.key not in known]:
                 self.unseen += entries
                 self.format = min(self.format, *(entry.head.format for entry in entries))
                 self._read[path] = entries[-1].offset + entries[-1].size

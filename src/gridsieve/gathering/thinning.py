@@ -56,14 +56,19 @@ class Thinner:
         low, high = self._rounds[entry.path].get(host, (first, first))
         self._rounds[entry.path][host] = min(low, first), max(high, entry.outline().rounds)
 
-    def order(self, host: int, passes: Mapping[int, JudgePass]) -> list[Thinned]:
-        """If this host's log is too large, the oldest rounds that its islands can spare."""
+    def order(
+        self, hosts: Iterable[int], controllers: int, passes: Mapping[int, JudgePass]
+    ) -> list[Thinned]:
+        """If the logs of hosts with so many are too large, what these islands can spare first.
+
+        These hosts' other islands have other judges, which see to their part.
+        """
         islands = self._scenario.islands
         nodes = sum(islands[at].size for at in passes)
-        budget = sizes.budget_bytes(self._scenario, nodes) - nodes * sizes.STORE_BYTES
-        if self._awaited or self._bytes[host] < _HIGH_SHARE * budget:
+        budget = sizes.budget_bytes(self._scenario, controllers) - controllers * sizes.STORE_BYTES
+        if self._awaited or (held := self._held(hosts)) < _HIGH_SHARE * budget:
             return []
-        excess_bytes = self._bytes[host] - _LOW_SHARE * budget
+        excess_bytes = (held - _LOW_SHARE * budget) * nodes / controllers
         pieces = sorted(
             (start, number, min(start + _MOST_ROUNDS, until))
             for number, one in passes.items()
@@ -80,9 +85,9 @@ class Thinner:
         self._awaited.update(orders)
         return orders
 
-    def warning(self, host: int, controllers: int, round: int) -> list[Note]:
-        """Once, if thinning has not kept the log of a host with so many within its budget."""
-        if self._warned or self._bytes[host] <= sizes.budget_bytes(self._scenario, controllers):
+    def warning(self, hosts: Iterable[int], controllers: int, round: int) -> list[Note]:
+        """Once, if thinning has not kept those logs within their budget."""
+        if self._warned or self._held(hosts) <= sizes.budget_bytes(self._scenario, controllers):
             return []
         self._warned = True
         return [Note(round, _PASSED.format(round))]
@@ -102,6 +107,9 @@ class Thinner:
             log.replace(path, frames)
             self._bytes.subtract(saved)
             del self._due[path]
+
+    def _held(self, hosts: Iterable[int]) -> int:
+        return sum(self._bytes[host] for host in hosts)
 
     def _learn(self, order: Thinned) -> None:
         self._known.add(order)
