@@ -17,5 +17,5 @@ Two rules of the heartbeats are not carried over. Lateness is not, since slow co
 
 ## Cost
 
-Six controllers on two hosts logged 331,146 bytes in 1,200 rounds, against 257,480 in 0.4.0: 29% more. That is one run of each, on a machine too busy to compare CPU time. Runs with no link between hosts write no new trace.
+Six controllers on two hosts logged 331,146 bytes in 1,200 rounds, against 257,480 in 0.4.0: 29% more. That is one run of each, on a machine too busy to compare CPU time. With 32 controllers of degree 6, a tester measured 63% more. Runs with no link between hosts write no new trace.
 A loss is known 30 rounds late, so the running judge goes back to a checkpoint when such a silence begins, grows or ends.

@@ -1,6 +1,7 @@
 """How much of a disk a run's records take. The figures are for one controller in one round."""
 
 import math
+from collections.abc import Sequence
 
 from gridsieve.scenario.model import Island, Scenario
 
@@ -8,6 +9,7 @@ STORE_BYTES = 64 << 10  # for the whole run
 LOG_BYTES = 10
 _PEAK_BYTES = 16  # while the log turns into tables
 _DYNAMICS_BYTES = 6  # more, for the extremes within each round
+_FAR_LINK_BYTES = 32  # for each link between two hosts, as both ends trace both directions
 _EXACT_FACTOR = 4  # for an island whose values are not rounded
 
 
@@ -17,10 +19,18 @@ def budget_bytes(scenario: Scenario, controllers: int) -> float:
     return (scenario.disk_budget_gb or math.inf) * 1e9 * max(controllers, 1) / fleet
 
 
-def peak_bytes(scenario: Scenario, controllers: int, rounds: int) -> int:
-    """For so many controllers that are like the average of its fleet."""
+def peak_bytes(
+    scenario: Scenario, controllers: int, rounds: int, by_host: Sequence[list[str]] = ()
+) -> int:
+    """For so many controllers that are like the average of its fleet, which is placed so."""
     fleet = sum(island.size for island in scenario.islands)
     each_round = sum(_round_bytes(scenario, island) for island in scenario.islands)
+    homes = {node: host for host, nodes in enumerate(by_host) for node in nodes}
+    each_round += _FAR_LINK_BYTES * sum(
+        homes.get(f"{island.name}/{a}") != homes.get(f"{island.name}/{b}")
+        for island in scenario.islands
+        for a, b in island.links
+    )
     return int(min(each_round * rounds * controllers / fleet, budget_bytes(scenario, controllers)))
 
 

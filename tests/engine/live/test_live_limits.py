@@ -88,3 +88,14 @@ def test_what_a_controller_is_given_does_not_grow_with_the_number_of_bursts():
     cut = {"at": 300, "do": "cut", "nodes": ["isle-0/0"], "period": 100}
     short, long = (len(pickle.dumps(scenarios.loads(scenario(n, cut)))) for n in (1000, 100_000))
     assert long < 2 * short
+
+
+def test_the_room_for_links_between_hosts_is_counted(monkeypatch, tmp_path):
+    """Spread, this run has left 8.5 MB of logs on each host."""
+    islands = [{"name": name, "controllers": 16, "degree": 6} for name in "ab"]
+    model = scenarios.from_dict({"rounds": 5000, "island": islands})
+    hosts = {"host": 1, "names": NAMES[:2], "addresses": NAMES[:2]}
+    monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: SimpleNamespace(free=9_000_000))
+    Part(model, tmp_path, **hosts).check_limits(None)
+    with pytest.raises(InputError, match="is free"):
+        Part(model, tmp_path, spread=True, **hosts).check_limits(None)

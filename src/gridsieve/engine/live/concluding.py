@@ -50,7 +50,8 @@ def fit_to_disk(
 ) -> None:
     """If all long tables are wanted and would not fit, ask for none."""
     controllers = sum(island.size for island in scenario.islands)
-    needed = sizes.peak_bytes(scenario, controllers, info.rounds_run)
+    by_host = [host.nodes for host in info.hosts]
+    needed = sizes.peak_bytes(scenario, controllers, info.rounds_run, by_host)
     needed *= 1 if info.complete else 2  # the logs then stay beside the tables
     needed += controllers * sizes.STORE_BYTES
     disk = next(one for one in (out, *out.absolute().parents) if one.exists())
