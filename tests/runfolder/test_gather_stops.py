@@ -2,11 +2,13 @@
 
 import pytest
 from gather_rigs import SCENARIO, holdings, host
-from log_rigs import gathered, image, injected, life, rows, save
+from log_rigs import gathered, image, injected, life, pair, rows, save
 
+from gridsieve import judge
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log
+from gridsieve.records.info import Pace
 from gridsieve.records.observations import DiskFound
 from gridsieve.records.segment import Segment, SegmentKey
 
@@ -85,3 +87,28 @@ def test_a_host_0_that_is_behind_takes_back_no_round_from_before_the_order(
     behind[-1].stop_round = ordered
     assert gathered(tmp_path, behind + host(1, end=end)).rounds_run == rounds
     assert max(row[0] for row in rows(tmp_path, "rounds")) == rounds - 1
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "has_hole", "rounds"), [(19.4, False, 60), (19.9, False, 25), (19.9, True, 100)]
+)
+def test_a_host_that_missed_a_stop_counts_only_as_far_as_it_was_by_then(
+    tmp_path, lag_s, has_hole, rounds
+):
+    stopped, cut_off = host(0, range(25), end="asked"), host(1)
+    stopped[-1].stop_round = 2000
+    cut_off[0].paces = [Pace(0, 0.0, 1 + 10 * lag_s), Pace(10, 0.1 + lag_s + 1e-6, 1.0)]
+    if has_hole:
+        del cut_off[1]
+    assert gathered(tmp_path, stopped + cut_off).rounds_run == rounds
+
+
+@pytest.mark.parametrize(("ordered", "is_meant"), [(25, True), (100, False)])
+def test_a_plant_that_was_behind_at_a_stop_leaves_its_events_untested(tmp_path, ordered, is_meant):
+    plan = pair({"at": 50, "do": "load", "island": "isle", "scale": 2.4})
+    first = life(plan, 0, range(25), hosts=2, end="asked")
+    first[-1].stop_round = ordered
+    gathered(tmp_path, life(plan, 1, range(100), hosts=2, end="asked"))
+    assert gathered(tmp_path, first).rounds_run == 100
+    reasons = judge.judge(tmp_path, workers=1).inconclusive
+    assert any("event 0 (load) did not test it" in one for one in reasons) != is_meant

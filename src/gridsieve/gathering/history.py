@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -102,7 +103,8 @@ class History:
             for at, host in enumerate(start.hosts)
             for node in host.nodes
         }
-        self._find_stops(start, ends, logged, gathered)
+        self._behind: set[tuple[int, int]] = set()  # starts that a stop found behind their cells
+        self._find_stops(found, start, ends, logged, gathered)
         known = {one.id: one for one in logged}
         self.unlogged = list({one.id: one for one in saved if one.id not in known}.values())
         events = (*known.values(), *self.unlogged)
@@ -129,17 +131,27 @@ class History:
                 self._add(lasts[back])
 
     def _find_stops(
-        self, start: Start, ends: list[Segment], logged: list[Injected], gathered: Sequence[RunInfo]
+        self,
+        found: Outlines,
+        start: Start,
+        ends: list[Segment],
+        logged: list[Injected],
+        gathered: Sequence[RunInfo],
     ) -> None:
         everybody = sorted({0, *range(len(start.hosts)), *(one.key.host for one in ends)})
         for hosts in stops.together(start.cells) or [everybody]:
             own = [one for one in ends if one.key.host in hosts]
             if not any(one.end for one in own):
                 continue
+            reach = partial(stops.reached, found, own, start.round_ms)
+            behind = (
+                one.key for one in own if one.stop_round and one.rounds < reach(one.stop_round)
+            )
+            self._behind.update((key.host, key.incarnation) for key in behind)
             for cell in {tuple(start.cell_of(at).hosts if start.cells else hosts) for at in hosts}:
                 starts = (one.event.at for one in logged if self._hosts_of(one.event) & {*cell})
                 tabled = (one.cell_of(at).rounds_run for one in gathered for at in cell)
-                if (stop := stops.stop_of(own, max(tabled, default=0), starts)) is not None:
+                if (stop := stops.stop_of(own, max(tabled, default=0), starts, reach)) is not None:
                     self.stops |= dict.fromkeys(cell, stop)
                     self._overruns |= stops.ran_past(stop, [s for s in own if s.key.host in cell])
 
@@ -335,7 +347,9 @@ class History:
                     lost=at not in ended,
                     final=at in final,
                     left=latest[at].rounds if at in self._final - final else None,
-                    asked_to_stop=at in self._final - final and latest[at].end == "asked",
+                    asked_to_stop=at in self._final - final
+                    and latest[at].end == "asked"
+                    and (at, latest[at].first_round) not in self._behind,
                     ran_until=self._overruns.get(at),
                 )
                 for at, host in enumerate(start.hosts)

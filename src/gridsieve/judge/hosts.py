@@ -129,7 +129,7 @@ def seconds_at(run: RunInfo, round: int, round_ms: float) -> float:
     return pace.seconds + (round - pace.round) * round_ms * pace.slowdown / 1000
 
 
-def round_at(run: RunInfo, seconds: float, round_ms: float) -> float:
+def round_at(run: RunInfo | Cell, seconds: float, round_ms: float) -> float:
     """The round at this time after round 0. While the run waited for the machine, none passed."""
     schedule = paces(run)
     begun = max(1, sum(pace.seconds <= seconds for pace in schedule))

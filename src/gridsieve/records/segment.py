@@ -102,6 +102,7 @@ class Start(Struct, kw_only=True):
     files: dict[str, bytes] = {}  # scenario.toml as it was before round 0, and its attachments
     keys: PublicKeys = field(default_factory=PublicKeys)
     hosts: list[Host] = []  # of a live run
+    round_ms: float = 10.0  # older releases log none
     slowdown: float = 1.0  # of the slowest cell
     cells: list[Cell] = []  # older releases have none
     started_unix: float | None = None
@@ -146,4 +147,4 @@ class Segment(Struct, omit_defaults=True):
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
     stopped: bool = False  # and if that was because the whole run was ordered to end there
-    stop_round: int = 0  # of that order: no host had got so far when it was given
+    stop_round: int = 0  # of that order, by the wall clock: no host had got so far by then

@@ -99,3 +99,17 @@ def test_the_room_for_links_between_hosts_is_counted(monkeypatch, tmp_path):
     Part(model, tmp_path, **hosts).check_limits(None)
     with pytest.raises(InputError, match="is free"):
         Part(model, tmp_path, spread=True, **hosts).check_limits(None)
+
+
+def test_what_a_host_holds_when_it_rejoins_is_part_of_its_budget(monkeypatch, tmp_path):
+    model = scenarios.loads("disk_budget_gb = 0.002\n" + scenario(200_000, islands=2))
+    part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
+    disk = SimpleNamespace(free=3_000_000)
+    monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: disk)
+    part.check_limits(None)
+    disk.free -= (kept := tmp_path / "log").write_bytes(bytes(1_100_000))
+    monkeypatch.setattr(log, "files", lambda _: [kept])
+    part.check_limits(rejoining_at=13_000)
+    disk.free = 500_000
+    with pytest.raises(InputError, match="is free"):
+        part.check_limits(rejoining_at=13_000)

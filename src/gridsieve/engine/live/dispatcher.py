@@ -190,8 +190,7 @@ class Dispatcher:
         """Returns the first round that this host's cell will not run."""
         with self.changing(own=True) as book:
             timetable = self._time()
-            due = min(timetable.due(), self._rounds)
-            book.add_stop(Stop(timetable.ahead(due), end, failure, failed_round))
+            book.add_stop(Stop(timetable.ahead(timetable.due()), end, failure, failed_round))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)
 

@@ -161,6 +161,7 @@ class Startup:
 
     def _start_record(self, nonce: str) -> Start:
         start = Start(engine="live", mark=self._part.mark(nonce), hosts=self._part.hosts())
+        start.round_ms = self._part.scenario.round_ms
         start.event_disks = self._dispatcher.book.needed
         start.files = dict(scenarios.attachments(self._part.scenario))
         start.files["scenario.toml"] = self._part.text.encode()
