@@ -95,6 +95,21 @@ def test_a_folder_of_format_1_needs_its_claims(shell, command):
     assert "claims.parquet is missing" in said.stdout + said.stderr
 
 
+def test_a_folder_of_format_1_with_a_damaged_table_is_not_exported(shell):
+    old = shutil.copytree(HERE / "run-1", shell.folder / "old")
+    (old / "plant.parquet/00000.parquet").write_bytes(b"")
+    assert "00000.parquet is damaged" in shell("export", "old", expect=3).stderr
+
+
+def test_a_folder_of_format_1_that_has_lost_a_file_keeps_its_verdict(shell):
+    old = shutil.copytree(HERE / "run-1", shell.folder / "old")
+    (old / "rounds.parquet/00000.parquet").unlink()
+    assert "rounds.parquet has no row of" in shell("export", "old", expect=3).stderr
+    shell("gather", "old", "--no-report", expect=3)
+    kept = (old / "summary-before-damage.json").read_bytes()
+    assert kept == (HERE / "run-1/summary.json").read_bytes()
+
+
 def test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents(tmp_path):
     export(HERE / "pv-3", tmp_path)
     assert not pq.read_table(tmp_path / "readings.parquet")["current_pu"].null_count

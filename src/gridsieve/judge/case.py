@@ -18,7 +18,7 @@ from gridsieve.judge.disks import DELAY
 from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER, TIMELY, Array
-from gridsieve.legacy.folders import Unrecorded, unrecorded
+from gridsieve.legacy.folders import Unrecorded, is_format_1, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario.model import Event, Island, Scenario
@@ -199,6 +199,8 @@ def split(
         for table, key in keyed.items()
     }
     keys = stores.public_keys(folder, damage)
+    is_whole = not (run.interrupted or run.failures or any(host.lost for host in run.hosts))
+    shows_lost_files = is_whole and is_format_1(folder)  # which has no manifest to tell
     cases, absent = {}, set(run.absent)
     runs = hosts.by_island(run, [island.name for island in scenario.islands])
     for part, numbers in zip(
@@ -211,6 +213,11 @@ def split(
         case.groups = {table: found[island.name] for table, found in groups.items()}
         case.keys = {node: keys[node] for node in island.nodes if node in keys}
         case.leaves_out = bool(case.groups.get("left_out"))
+        lost = [table for table in ("rounds", "plant") if case.rounds and not case.groups[table]]
+        if lost and shows_lost_files and not damage:
+            damage += [
+                Damage.of(f"{table}.parquet", f"has no row of {island.name}") for table in lost
+            ]
     _check_links(folder, scenario, damage)
     known = len(damage)
     path, hits = folder / "events.parquet", []

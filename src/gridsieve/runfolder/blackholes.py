@@ -1,6 +1,7 @@
 """Find when the real network lost all of a link's datagrams, or all from some size on.
 
-A datagram is lost if it left for another host, and its receiver listened in vain.
+A datagram is lost if it left for another host, and its receiver listened in vain. Those that
+directly follow such a one count too, if the receiver stopped listening before their time was up.
 """
 
 from collections.abc import Iterator
@@ -85,8 +86,9 @@ class BlackHoles(Struct):
         self.recent = traces.compress(settled_at + _SETTLED_ROUNDS >= end).tobytes()
         arrived = _arrived(traces)
         due = (traces["event"] <= SENT) & (settled_at >= start) & (settled_at < end)
-        due &= arrived | _awaited(traces)
-        self._follow(traces.compress(due), arrived[due])
+        is_known = arrived | _awaited(traces, _LOST_ROUNDS)
+        due &= is_known | _awaited(traces, 0)
+        self._follow(traces.compress(due), arrived[due], is_known[due])
 
     def long(self) -> Iterator[tuple[int, int, BlackHole]]:
         """Each after its receiver and its sender."""
@@ -95,16 +97,19 @@ class BlackHoles(Struct):
                 if hole and hole.is_long:
                     yield *divmod(key, 1 << 16), hole
 
-    def _follow(self, sent: Records, arrived: NDArray[np.bool_]) -> None:
+    def _follow(
+        self, sent: Records, arrived: NDArray[np.bool_], is_known: NDArray[np.bool_]
+    ) -> None:
         keys = sent["to"].astype(np.int64) << 16 | sent["node"]
         order = np.lexsort((sent["round"], keys))
-        fates = np.column_stack((sent["round"], SENT - sent["event"], arrived))[order]
+        fates = np.column_stack((sent["round"], SENT - sent["event"], arrived, is_known))[order]
         distinct, firsts = np.unique(keys[order], return_index=True)
         for key, own in zip(distinct.tolist(), np.split(fates, firsts)[1:], strict=True):
             link = self.links.setdefault(key, _Link())
             is_sound = link.open is None and own[:, 2].all()
-            for round, size, came in (own[-1:] if is_sound else own).tolist():
-                (link.arrive if came else link.lose)(round, size)
+            for round, size, came, is_sure in (own[-1:] if is_sound else own).tolist():
+                if is_sure or (link.open and link.open.until == NEVER):
+                    (link.arrive if came else link.lose)(round, size)
 
 
 def _arrived(traces: Records) -> NDArray[Any]:
@@ -114,12 +119,12 @@ def _arrived(traces: Records) -> NDArray[Any]:
     return np.asarray(earlier < receipts.searchsorted(keys + _SETTLED_ROUNDS, "right"))
 
 
-def _awaited(traces: Records) -> NDArray[Any]:
-    """Whether each one's receiver listened from before it left until it counts as lost."""
+def _awaited(traces: Records, rounds: int) -> NDArray[Any]:
+    """Whether each one's receiver listened from before it left until so many rounds after."""
     keys = traces["to"].astype(np.int64) << 32 | traces["round"]
     marks = np.flatnonzero(traces["event"] == LISTENING)
     marks = marks[keys[marks].argsort()]
-    following = keys[marks].searchsorted(keys + _LOST_ROUNDS)
+    following = keys[marks].searchsorted(keys + rounds)
     is_told = following < keys[marks].searchsorted(keys + _SETTLED_ROUNDS, "right")
     since = np.append(traces["checksum"][marks], NEVER)[following]
     return np.asarray(is_told & (since + CLOCK_SKEW_ROUNDS <= traces["round"]))

@@ -186,10 +186,9 @@ class Archive:
         self._parts = {part.islands[0].name: part for part in split(self.scenario)}
         self._runs = hosts.by_island(self._run, list(self._parts))
         unreadable: list[Damage] = []
-        self.claim_problems: list[Damage] = []
         self._groups = {
             "verdicts": tables.locate(folder / "verdicts.parquet", "observer", unreadable),
-            "claims": tables.locate(folder / "claims.parquet", "node", self.claim_problems),
+            "claims": tables.locate(folder / "claims.parquet", "node", []),
         }
         self._problems += unreadable
         self._has_verdicts = not unreadable and "verdicts.parquet" not in altered

@@ -73,6 +73,7 @@ def holes(traces, rows=None, block=ROUNDS):
         (range(100, 111), [(100, 111)]),
         ([*FAULT, *range(300, 330)], [(100, 200), (300, 330)]),
         (range(ROUNDS), [(0, NEVER)]),
+        (range(379, ROUNDS), [(379, NEVER)]),
     ],
 )
 def test_over_ten_losses_in_a_row_are_a_black_hole(lost, spans, block):
@@ -132,6 +133,11 @@ def test_a_checkpoint_or_a_resumed_gathering_finds_the_same(taken):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only heartbeats show a rate of loss")
 def test_a_lossy_way_to_one_port_is_measured():
     assert holes(exchange(lost=[at for at in FAULT if at % 5]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may only have been late")
+def test_so_are_losses_that_begin_in_the_last_20_rounds():
+    assert holes(exchange(lost=range(385, ROUNDS)))
 
 
 @pytest.mark.serial

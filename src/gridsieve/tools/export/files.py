@@ -42,8 +42,7 @@ def export(folder: Path | str, out: Path | str, *, csv: bool = False) -> list[Pa
     if is_run and (problems := manifest.problems(folder)):
         raise SimulatorError("\n".join(f"{folder}: {problem}" for problem in problems))
     archive = Archive(folder)
-    if archive.claim_problems:  # format 1 has no manifest to tell
-        raise SimulatorError(f"{folder}: {archive.claim_problems[0]}")
+    archive.cases([])  # it raises what no manifest has told
     scenario = out / "scenario.toml"
     beside = {path.name: path.read_bytes() for path in manifest.scenario_files(folder)[1:]}
     names = [
