@@ -4,6 +4,6 @@ Models that tested 0.4.0 started 320 controllers on a shared core. The roll call
 
 Each stage had a fixed time by the wall clock. It now fails only once no process has reached a stage, or ended a round of the warm-up, for `--wait`. In every such wait, time for which the command was suspended no longer counts. The watch over a running plant likewise takes restarts for progress. `run` takes `--wait` without `--hosts`.
 
-Hosts still wait only `--wait` for each other at the start. The cost is that a hung process is named later, once the others have all answered.
+[The wait between hosts](hosts-gave-up-on-a-slow-start.md) was mended later. The cost is that a hung process is named later, once the others have all answered.
 
-The tests are the last two in `test_live_slow_machine.py`.
+The tests are `test_a_roll_call_lasts_while_processes_keep_answering` and the next.

@@ -17,6 +17,7 @@ class Interrupts:
     def __init__(self) -> None:
         self.interrupted = False
         self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
+        self.headway = 0  # how often a wait has seen progress
         self._raising = False
 
     @contextmanager
@@ -65,6 +66,7 @@ class Interrupts:
                 check()
             looked, now = now, time.monotonic()
             before, reached = reached, progress()
+            self.headway += reached != before
             waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
             if waited_s > wait_s:
                 return False

@@ -3,10 +3,11 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal
 from gridsieve.engine.cluster.loop import Result, until
-from gridsieve.engine.cluster.messages import Hello, Meet, Meeting, Refused, Welcome
+from gridsieve.engine.cluster.messages import Hello, Meet, Meeting, Refused, Status, Welcome
 from gridsieve.engine.cluster.rollcall import RollCall
 from gridsieve.engine.cluster.server import LONG_POLL_S
 from gridsieve.engine.live.peers import Met
@@ -34,13 +35,13 @@ class Chair:
         return await self._answer(step, request.stage, LONG_POLL_S)
 
     def meet(
-        self, request: Meet, interrupts: Interrupts, wait_s: float, turned_away: Iterable[str]
+        self, request: Meet, wait: Callable[[Callable[[], bool]], bool], turned_away: Iterable[str]
     ) -> Met:
         def step() -> Meeting | Refused:
             return self.roll_call.arrive(0, request, time.monotonic())
 
         self._step(step, request.stage)
-        interrupts.until(lambda: self.roll_call.is_decided(request.stage), wait_s)
+        wait(lambda: self.roll_call.is_decided(request.stage))
         answer = self._step(step, request.stage)
         if isinstance(answer, Refused):
             raise SimulatorError(answer.text)
@@ -85,3 +86,12 @@ async def attend(caller: Caller, request: Meet) -> Met:
                 raise error.error() from None
             except OSError:
                 await asyncio.sleep(RETRY_S)
+
+
+async def watch_headway(caller: Caller, heard: dict[int, int], host: int) -> None:
+    """Keep ``heard`` up to date with how far a host's start has got."""
+    with Client(caller, host) as client:
+        while True:
+            await asyncio.sleep(LONG_POLL_S)
+            with suppress(OSError):
+                heard[host] = (await client.ask(Status(), Welcome)).headway

@@ -55,6 +55,7 @@ class Welcome(_Tagged):
     stop: Stop | None = None
     gathering: bool = False  # it wants the logs of the host that asked
     posted: int | None = None  # the round from which it obeys the event that was asked about
+    headway: int = 0  # grows while its start, or one that it waits for, gets further
     host: Count = 0  # that answers; the server fills it in
     now: float = 0.0  # likewise, on its monotonic clock
 

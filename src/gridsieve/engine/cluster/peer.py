@@ -23,7 +23,7 @@ from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.joining import ASKING_S, Joining, NewRunCalled, Outset
 from gridsieve.engine.cluster.lookout import Lookout
 from gridsieve.engine.cluster.loop import Job, Loop, Work, each, until
-from gridsieve.engine.cluster.meetings import Chair, attend
+from gridsieve.engine.cluster.meetings import Chair, attend, watch_headway
 from gridsieve.engine.cluster.messages import (
     Abandon,
     Answer,
@@ -155,10 +155,14 @@ class Cluster(Peers):
     def meet(self, values: list[float]) -> Met:
         request, self._stage = Meet(self._stage, values), self._stage + 1
         wait_s, interrupts = self._part.wait_s, self._interrupts
-        if self._chair is not None:
-            return self._chair.meet(request, interrupts, wait_s, self._server.turned_away)
-        with closing(self._loop.start(attend(self._caller, request))) as job:
-            if not interrupts.until(job.is_done, 2 * wait_s):  # host 0 names the missing
+        heard = dict.fromkeys([0] if self._chair is None else self._hosts.others, 0)
+        with ExitStack() as exits:
+            self._start(each(list(heard), partial(watch_headway, self._caller, heard)), exits)
+            if self._chair is not None:
+                wait = partial(interrupts.until, wait_s=wait_s, progress=heard.copy)
+                return self._chair.meet(request, wait, self._server.turned_away)
+            job = exits.enter_context(closing(self._loop.start(attend(self._caller, request))))
+            if not interrupts.until(job.is_done, 2 * wait_s, heard.copy):  # host 0 gives up first
                 raise SimulatorError(f"roll call: {self._hosts.label(0)} has stopped answering")
             return job.result()
 
@@ -454,7 +458,10 @@ class Cluster(Peers):
         chair = self._chair
         match request:
             case Status() if self._terms is None and chair is not None:
-                return await chair.greet(hello, request.waits)
+                answer = await chair.greet(hello, request.waits)
+                if isinstance(answer, Refused):
+                    return answer
+                return msgspec.structs.replace(answer, headway=self._interrupts.headway)
             case Status():
                 return self._welcome(hello.host, request)
             case Obey():
@@ -490,6 +497,7 @@ class Cluster(Peers):
             stop=self._dispatcher.book.stop,
             gathering=collector is not None and host in collector.trouble,
             posted=self._dispatcher.posted(request.event) if request.event else None,
+            headway=self._interrupts.headway,
         )
 
     def _spread_stop(self, own: bool) -> None:
