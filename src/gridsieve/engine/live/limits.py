@@ -1,5 +1,6 @@
 """What this machine allows: checked before a run starts, with the fix in the message."""
 
+import math
 import os
 import resource
 import shutil
@@ -21,11 +22,12 @@ _GLANCE_S = 0.1
 
 def check(
     workers: int, descriptors: int, folder: Path, disk_bytes: int, spares: int = 0, events: int = 0
-) -> None:
+) -> float:
     """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough.
 
     ``spares`` are the processes that may stand ready for a restart, beside those they replace.
     ``events`` counts each of an island's once for each of its controllers here.
+    Returns how many spares there is room for.
     """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
     largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
@@ -35,10 +37,10 @@ def check(
             f"are limited to {_size(largest)}. Give `ulimit -f unlimited`, or use --engine virtual"
         )
     threads = 2 * (workers + spares) + 16
+    slack = math.inf
     if os.geteuid() != 0:
-        _raise_limit(
-            resource.RLIMIT_NPROC, threads + _threads_elsewhere(), "processes and threads", "-u"
-        )
+        of_user = threads + _threads_elsewhere()
+        slack = _raise_limit(resource.RLIMIT_NPROC, of_user, "processes and threads", "-u")
     room = cgroups.room("pids", "pids.max", "pids.current")
     if room < threads:
         raise InputError(
@@ -64,6 +66,7 @@ def check(
             f"{folder}: the records need about {_size(disk_bytes)}, and {_size(free)} is free. "
             "Make room, choose a folder on another disk, or run fewer --rounds"
         )
+    return spares + min(slack, room - threads) / 2
 
 
 def check_address_space(islands: int) -> None:
@@ -99,7 +102,8 @@ def _threads_elsewhere() -> int:
     return sum(one["num_threads"] or 0 for one in own if one["pid"] != os.getpid())
 
 
-def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
+def _raise_limit(which: int, needed: int, what: str, flag: str) -> float:
+    """Returns how far the hard limit is above what is needed."""
     soft, hard = resource.getrlimit(which)
     if hard != resource.RLIM_INFINITY and hard < needed:
         raise InputError(
@@ -109,6 +113,7 @@ def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
     if soft != resource.RLIM_INFINITY and soft < 2 * needed:
         ample = 2 * needed if hard == resource.RLIM_INFINITY else min(2 * needed, hard)
         resource.setrlimit(which, (ample, hard))
+    return math.inf if hard == resource.RLIM_INFINITY else hard - needed
 
 
 def _size(count: float) -> str:

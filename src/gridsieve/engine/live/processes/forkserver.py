@@ -181,7 +181,8 @@ class ForkServer:
             wait_s = min(wait_s, agenda.fork_due(*agenda.unprovided[0]) - time.monotonic())
             if wait_s <= 0.0:
                 worker, _ = agenda.unprovided.popleft()
-                if worker not in self._spares and (step := agenda.next_start(worker)):
+                has_room = not (worker in self._pids and self._children[worker].is_cramped)
+                if has_room and worker not in self._spares and (step := agenda.next_start(worker)):
                     self._spares[worker] = self._spare(worker, step)
         return wait_s
 

@@ -16,6 +16,7 @@ class Child(NamedTuple):
     program: Program | None
     customized: bool  # a user's policy or program steers it
     has_fmu: bool = False
+    is_cramped: bool = False  # there is no room for its next process beside this one
 
 
 class Holds(NamedTuple):
