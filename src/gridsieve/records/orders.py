@@ -72,6 +72,7 @@ class Numbered(Struct, frozen=True, array_like=True):
 class Copy(Struct, frozen=True, array_like=True):
     injected: Injected
     disks: frozenset[int] = frozenset()  # the hosts that are known to have synced it
+    withdrawn: bool = False  # the run's only host had it too late, and never obeyed it
 
 
 def append(folder: Path, run: str, copies: Iterable[Copy], *, sync: bool = True) -> None:
@@ -89,7 +90,13 @@ def append(folder: Path, run: str, copies: Iterable[Copy], *, sync: bool = True)
 
 
 def read(folder: Path, run: str) -> Iterator[Copy]:
-    """The intact lines of this run."""
+    """The intact lines of this run, but for the events that were withdrawn."""
+    copies = list(_lines(folder, run))
+    withdrawn = {copy.injected.id for copy in copies if copy.withdrawn}
+    return (copy for copy in copies if copy.injected.id not in withdrawn)
+
+
+def _lines(folder: Path, run: str) -> Iterator[Copy]:
     path = folder / FOLDER / FILE_NAME
     for line in path.read_bytes().split() if path.is_file() else []:
         with suppress(ValueError):

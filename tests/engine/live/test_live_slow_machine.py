@@ -1,7 +1,13 @@
 """Where the simulator's own processes are slow, that costs time and never the verdict."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
-from live_rigs import hijack, scenario
+from live_rigs import ENDLESS, hijack, scenario, wait_for
+
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import operator
+from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
 
@@ -31,6 +37,37 @@ from gridsieve.engine.live.processes import forks
 become = forks.become
 forks.become = lambda plan, birth, *more: (time.sleep({}), become(plan, birth, *more))
 """
+
+# The limit on processes is just what a run of six workers asks for.
+CRAMPED = """
+import os, psutil
+from gridsieve.system import cgroups
+cgroups.room = lambda kind, *more, room=cgroups.room: 28 if kind == "pids" else room(kind, *more)
+def fork(fork=os.fork):
+    if len(psutil.Process().children()) >= 6:
+        raise BlockingIOError(11, "Resource temporarily unavailable")
+    return fork()
+if b"forkserver" in open("/proc/self/cmdline", "rb").read():
+    os.fork = fork
+"""
+
+# The sync of an event that has an end lasts for as long as a folder of that name is there.
+HELD_SYNC = """
+import os, time
+from gridsieve.records import orders
+def append(folder, run, copies, append=orders.append, held=[], **more):
+    if copies and not held:
+        held.append(f"{os.path.dirname(__file__)}/{copies[0].injected.event.until}.held")
+        os.mkdir(held[0])
+        while os.path.exists(held[0]):
+            time.sleep(0.01)
+    append(folder, run, copies, **more)
+orders.append = append
+"""
+
+
+def logged(run):
+    return max((one.outline().rounds for one in log.index([run.out]).values()), default=0)
 
 
 @pytest.fixture
@@ -93,3 +130,50 @@ def test_a_restart_whose_process_is_stopped_beforehand_gets_another(start, write
     run.ends(0)
     assert run.rounds_of(A) >= set(range(90, 100))
     assert list(run.out.parent.glob("*.stopped"))
+
+
+def test_all_hosts_wait_for_one_whose_processes_keep_answering(part, write, patched):
+    write(scenario(20, islands=3, controllers=8))
+    slow = patched(SLOW_BIRTH.format("2.4 * birth.worker"))
+    hosts = [part(at, 3, "--wait", 9, env=slow if at == 1 else None) for at in range(3)]
+    for host in hosts:
+        host.ends(0)
+
+
+def test_but_not_for_one_that_answers_and_gets_no_further(part, write, patched):
+    write(scenario(20, islands=2))
+    part(1, 2, "--wait", 600, env=patched(SLOW_BIRTH.format(600)))
+    first = part(0, 2, "--wait", 5)
+    first.ends(3)
+    assert "roll call" in first.text
+
+
+def test_an_injected_crash_forks_nothing_ahead_without_room_for_that(start, write, patched):
+    write(scenario(ENDLESS))
+    run = start("out", env=patched(CRAMPED))
+    run.says("started")
+    event = operator.inject(
+        run.out, {"do": "crash", "island": "isle-0", "count": 3, "for": 5}
+    ).event
+    wait_for(lambda: logged(run) > event.until)
+    operator.stop(run.out)
+    run.ends(0)
+    assert len(run.rows("events", do="crash")) == 3
+
+
+def test_an_event_that_will_not_happen_is_neither_told_nor_listed(start, write, patched, tmp_path):
+    write(scenario(ENDLESS))
+    run = start("out", "--feed", "feed.jsonl", env=patched(HELD_SYNC))
+    run.says("started")
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(operator.inject, run.out, {"do": "trip", "nodes": [A], "for": 2})
+        (held,) = wait_for(lambda: list(tmp_path.glob("*.held")))
+        wait_for(lambda: logged(run) > int(held.stem))
+        held.rmdir()
+        assert "not confirmed" in str(answer.exception())
+    load = operator.inject(run.out, {"do": "load", "island": "isle-0", "scale": 1.01})
+    operator.stop(run.out)
+    run.ends(0)
+    assert scenarios.read_resolved(run.out / "scenario.toml").events == [load.event]
+    assert load.number == 0
+    assert "trip" not in run.text + (tmp_path / "feed.jsonl").read_text()

@@ -16,13 +16,13 @@ from gridsieve.engine.live.injection import Checker
 from gridsieve.engine.live.operator import Confirmed
 from gridsieve.engine.live.orderbook import OrderBook
 from gridsieve.engine.live.orders import Move, Numbering, Order
-from gridsieve.engine.live.processes.clock import PLANT_LEAD
+from gridsieve.engine.live.processes.clock import PLANT_LEAD, SharedClock
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.timetable import LEAD_ROUNDS, Timetable
 from gridsieve.errors import InputError
 from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted
-from gridsieve.records.orders import End, EventId, Injected, Numbered, Stop
+from gridsieve.records.orders import Copy, End, EventId, Injected, Numbered, Stop
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.rounds import TIMELY_ROUNDS
 from gridsieve.system.watched import Watched
@@ -40,6 +40,11 @@ class Running(NamedTuple):
     configs: Configs
     group: ProcessGroup
     recorder: Recorder
+
+
+def _next_round(clock: SharedClock) -> int:
+    """The first in which every worker obeys an order that is posted now."""
+    return max(clock.first, math.ceil(clock.front() + PLANT_LEAD))
 
 
 class Dispatcher:
@@ -126,8 +131,8 @@ class Dispatcher:
         """The log gets the events that came too late for the workers, too."""
         with self.changed:
             if self._running is not None:
-                obeyed = {one.id for one in self.book.ready}
-                self._running.recorder.add(*(e for e in self.book.known if e.id not in obeyed))
+                settled = {one.id for one in self.book.ready} | self.book.withdrawn.keys()
+                self._running.recorder.add(*(e for e in self.book.known if e.id not in settled))
             self._running = None
 
     def position(self) -> float | None:
@@ -184,6 +189,8 @@ class Dispatcher:
         with self._injecting:
             self._update_checker()
             number = self._checker.agenda.index(injected)
+        with self.changed:
+            number -= sum(one.rank < injected.rank for one in self.book.withdrawn.values())
         return Confirmed(injected.id, injected.event, number, sorted(silent))
 
     def stop(self, end: End, failure: str = "", failed_round: int = 0) -> int:
@@ -240,10 +247,12 @@ class Dispatcher:
                 time.sleep(_LOOK_S)
         return awaited
 
-    def _late(self, event: Event, start: int) -> str:
+    def _is_over(self, event: Event, round: int) -> bool:
         until = None if event.kind.target == "process" else event.until  # no signal is left out
-        is_over = start >= min(until or self._rounds, self._rounds)
-        fate = "will not happen" if is_over else f"begins by round {start}"
+        return round >= min(until or self._rounds, self._rounds)
+
+    def _late(self, event: Event, start: int) -> str:
+        fate = "will not happen" if self._is_over(event, start) else f"begins by round {start}"
         where = "" if self._alone else " on the slowest host, and may begin sooner on others"
         return (
             f"the event was due in round {event.at}, and was saved too late for that, so it is "
@@ -312,9 +321,20 @@ class Dispatcher:
                     return
                 orders.append(folder, run, copies)
                 with self.changing() as book:
+                    over = [one.injected for one in copies if self._withdraws(one.injected)]
                     book.saved(copies)
+                if over:
+                    orders.append(folder, run, [Copy(one, withdrawn=True) for one in over])
         except OSError as error:
             self.error = error
+
+    def _withdraws(self, injected: Injected) -> bool:
+        """An event that is over by now, unless another host may have had it in time."""
+        if self._alone and self._running is not None:
+            start = _next_round(self._running.group.clock)
+            if self._is_over(injected.event, start):
+                self.book.withdrawn[injected.id], self._posted[injected.id] = injected, start
+        return injected.id in self.book.withdrawn
 
     def _translate(self, configs: Configs) -> Iterator[Order]:
         """The events that the workers have not been given."""
@@ -331,7 +351,7 @@ class Dispatcher:
             group.post(self._moves.pop(0))
         for order in self._translate(configs):
             group.post(order)
-        soonest = max(clock.first, math.ceil(clock.front() + PLANT_LEAD))
+        soonest = _next_round(clock)
         for injected, numbered in self._unlogged:
             posted = OrderPosted(max(injected.event.at, soonest), numbered[0].number)
             recorder.add(injected, *numbered, posted)

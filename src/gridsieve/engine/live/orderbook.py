@@ -50,6 +50,7 @@ class OrderBook:
     def __init__(self, host: int, hosts: int, name: int) -> None:
         self.known: list[Injected] = []  # in the order of their arrival
         self.ready: list[Injected] = []  # to be obeyed, in the order in which they became so
+        self.withdrawn: dict[EventId, Injected] = {}  # never to be ready; only on one machine
         self.stop: Stop | None = None
         self.needed = min(hosts, SAFE_DISKS)
         self._host = host
@@ -88,7 +89,8 @@ class OrderBook:
             id = copy.injected.id
             if not self._saved.get(id):
                 self._saved[id] = self._has_enough(copy)
-                self.ready += [copy.injected] * self._saved[id]
+                if self._saved[id] and id not in self.withdrawn:
+                    self.ready.append(copy.injected)
             self._learn(copy)
 
     def ask(self) -> int:
