@@ -23,7 +23,7 @@ _SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listen
 
 
 class BlackHole(Struct, frozen=True, array_like=True):
-    """Losses on one direction of a link, among which only smaller datagrams arrived."""
+    """Losses on one direction of a link, among which only smaller datagrams arrived, briefly."""
 
     start: int = 0  # the round after the last arrival before them
     until: int = NEVER  # the round of the first after them
@@ -48,7 +48,7 @@ class _Link(Struct, array_like=True):
         if (hole := self.open) is not None:
             largest = max(hole.largest_arrived_bytes, size)
             self.open = replace(hole, until=min(hole.until, round), largest_arrived_bytes=largest)
-            if size >= hole.smallest_lost_bytes:
+            if size >= hole.smallest_lost_bytes or round - hole.until >= TIMELY_ROUNDS:
                 self._close()
 
     def lose(self, round: int, size: int) -> None:

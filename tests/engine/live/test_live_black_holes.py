@@ -119,6 +119,16 @@ def test_a_path_that_loses_all_long_datagrams_is_one_too(every, spans):
     assert [one[2:] for one in holes(np.array(traces, layouts.TRACE))] == spans
 
 
+@pytest.mark.parametrize("block", [7, ROUNDS])
+@pytest.mark.parametrize(("length", "spans"), [(6, []), (12, [(20, 32), (300, 312)])])
+def test_the_sound_rounds_between_two_losses_of_long_datagrams_are_no_hole(length, spans, block):
+    long = {start + at for start in (20, 300) for at in range(length)}
+    traces = [(at, LISTENING, 0, 1, 1) for at in range(390)]
+    traces += [(at, SENT - (900 if at in long else 500), at, 0, 1) for at in range(8, 390)]
+    traces += [(at + 1, RECEIVED, at, 0, 1) for at in range(8, 390) if at not in long]
+    assert [one[2:] for one in holes(np.array(traces, layouts.TRACE), block=block)] == spans
+
+
 @pytest.mark.parametrize("taken", [105, 135, 215, 350])
 def test_a_checkpoint_or_a_resumed_gathering_finds_the_same(taken):
     traces = exchange(lost=FAULT)
