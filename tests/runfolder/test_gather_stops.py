@@ -112,3 +112,14 @@ def test_a_plant_that_was_behind_at_a_stop_leaves_its_events_untested(tmp_path, 
     assert gathered(tmp_path, first).rounds_run == 100
     reasons = judge.judge(tmp_path, workers=1).inconclusive
     assert any("event 0 (load) did not test it" in one for one in reasons) != is_meant
+
+
+@pytest.mark.parametrize("rejoins", [False, True])
+@pytest.mark.parametrize("end", [None, "asked"])
+def test_a_host_that_once_left_an_open_ended_run_did_not_stop_it(tmp_path, end, rejoins):
+    endless = pair(open_ended=True)
+    logs = life(endless, 0, range(75), hosts=2, end=end)
+    logs += life(endless, 1, range(25), hosts=2, end="asked")
+    if rejoins:
+        logs += life(endless, 1, range(50, 75), hosts=2, end=end)
+    assert gathered(tmp_path, logs).asked_to_stop == (end == "asked")

@@ -307,7 +307,9 @@ class History:
         short = min(reached.values(), default=rounds) < scenario.rounds
         ends = {own.end for own in lives}
         asked = "asked" in ends and bool(self.stops)
-        asked |= scenario.open_ended and bool(ends & {"asked", "interrupted"})
+        # A host that left while others ran on has ended only its own part.
+        closing = {own.end for own in latest.values() if virtual or own.rounds >= rounds}
+        asked |= scenario.open_ended and bool(closing & {"asked", "interrupted"})
         cells = [self._as_run(cell, scenario) for cell in start.cells or [start.cell_of(0)]]
         slowest = max(cells, key=lambda cell: cell.slowdown)
         seen = ByKind(one for life in lives for one in life.observations)
