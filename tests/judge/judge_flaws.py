@@ -111,6 +111,10 @@ class Fleeting(Credulous):
     mark, rounds = SUSPECT, range(251, 265)
 
 
+class Blinking(Credulous):
+    mark, rounds = SUSPECT, range(252, 2000, 2)
+
+
 class Startled(Credulous):
     """Suspects node 0 for good, but only if it was running as the lies began."""
 

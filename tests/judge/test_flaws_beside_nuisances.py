@@ -60,6 +60,7 @@ FLAWS = {
     "trusts on a full disk": (flaws.Fleeting, during(LIE, FULL), "rounds until a liar is left out"),
     "is dragged": (flaws.Credulous, during(hijack("forge", 0.26)), FORGER),
     "trusts a forger again": (flaws.Fleeting, during(hijack("forge", 0.25)), FORGER),
+    "blinks at a forger": (flaws.Blinking, during(hijack("forge", 0.1)), FORGER),
     "forgets a forger": (flaws.Startled, during(hijack("forge", 0.1), RESTART), FORGER),
     "misses a sine": (flaws.Tardy, during(SINE), SENSOR),
     "misses bursts": (flaws.Tardy, during(BURSTS), SENSOR),
