@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gridsieve.errors import InputError
 from gridsieve.judge import case, cells, gate, hosts, measured
@@ -22,6 +22,7 @@ from gridsieve.judge.verdict import (
     Harm,
     Lateness,
     Liar,
+    LoadStep,
     OutsideFault,
     PromiseFinding,
     Settling,
@@ -354,9 +355,17 @@ def _spread(counts: Iterable[float | None]) -> Spread:
 
 def _settling(outcomes: Sequence[IslandOutcome]) -> Settling:
     steps = [step for outcome in outcomes for step in outcome.steps]
+    at_least = [step for outcome in outcomes for step in outcome.steps_at_least]
+
+    def spread(time: Callable[[LoadStep], int | None]) -> Spread:
+        """A step that had not settled can raise the others' figures, but gives none by itself."""
+        settled, least = (asdict(_spread(map(time, own))) for own in (steps, at_least))
+        known = {name: rounds for name, rounds in settled.items() if rounds is not None}
+        return Spread(**{name: max(rounds, least[name] or 0) for name, rounds in known.items()})
+
     return Settling(
-        estimates_agree=_spread(step.estimates_agree for step in steps),
-        grid_right=_spread(step.grid_right for step in steps),
+        estimates_agree=spread(lambda step: step.estimates_agree),
+        grid_right=spread(lambda step: step.grid_right),
         unsettled=sum(outcome.unsettled for outcome in outcomes),
         steps=steps,
     )

@@ -1,7 +1,7 @@
 """The liars of an island, what each neighbor was told, and how soon it shut them out."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -143,10 +143,17 @@ class Liars(Progressing):
         """Each liar; the time to each new isolation; and the nodes that went uncaught."""
         liars: dict[tuple[int, str], Liar] = {}
         uncaught: dict[tuple[int, str], bool] = {}
-        times = []
+        times: dict[Hashable, Reaction] = {}
+        unanswered: dict[Hashable, int] = {}  # by attack and edge, the first of those lies
         for hijack, hit in self._with_origins():
             if hit.first_lie is None:
                 continue
+            # An attack may come in bursts, each of which is an event.
+            attack, since = (hijack.node, hijack.cleaned, repr(_lie_of(hit.event))), {}
+            for edge, wait, _ in hijack.told:
+                since[edge] = unanswered.setdefault((attack, edge), wait.start)
+                if wait.met is not None:
+                    del unanswered[attack, edge]
             earlier = liars.get((hit.number, hit.node))
             if earlier and earlier.fate == "isolated":
                 continue
@@ -158,7 +165,7 @@ class Liars(Progressing):
                 for met in (isolated, left_out)
             )
             if took is not None and not all(told.isolated.already for told in counted):
-                times.append(self._reaction(counted))
+                times.setdefault((attack, max(isolated)), self._reaction(counted, since))
             fates: dict[Fate, object] = {
                 "isolated": took is not None,
                 "left_out": until_left_out is not None,
@@ -185,7 +192,8 @@ class Liars(Progressing):
                 uncaught[hit.number, hit.node] = not all(
                     self._ever_isolated(hijack, one) for one in counted
                 )
-        return list(liars.values()), times, {node for (_, node), is_so in uncaught.items() if is_so}
+        free = {node for (_, node), is_so in uncaught.items() if is_so}
+        return list(liars.values()), list(times.values()), free
 
     def _ever_isolated(self, hijack: Hijack, told: Told) -> bool:
         """For this hijack, or for a later one before the node is reinstated."""
@@ -263,21 +271,22 @@ class Liars(Progressing):
         result: Array = there[windows.latest(~timeline.thinned)]  # in those, nothing changed
         return result
 
-    def _reaction(self, counted: list[Told]) -> Reaction:
-        timed = [(self._timed(told), told.isolated) for told in counted]
+    def _reaction(self, counted: list[Told], since: dict[int, int]) -> Reaction:
+        timed = [(self._timed(told, since[told.edge]), told.isolated) for told in counted]
         rounds = max(sum(until - start for start, until in spans) for spans, _ in timed)
         if not self._setting.case.live:
             return Reaction(rounds, None)
         took_ms = (sum(self._wall_ms(*span, wait) for span in spans) for spans, wait in timed)
         return Reaction(rounds, float(max(took_ms)))
 
-    def _timed(self, told: Told) -> list[tuple[int, int]]:
+    def _timed(self, told: Told, since: int) -> list[tuple[int, int]]:
         """The spans from the first lie to the isolation in which the neighbor was in reach.
 
         If it never was, and isolated the liar all the same, they are those in which it ran.
         """
         timeline, observer = self._setting.timeline, self._setting.graph.observer[told.edge]
-        first, met = told.isolated.start, told.isolated.met or 0
+        met = told.isolated.met or 0
+        first = met if told.isolated.already else since
         there = self._there(told)
         if not there[timeline.during(first, met)].any():
             there = timeline.running[:, observer]

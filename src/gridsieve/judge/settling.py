@@ -1,6 +1,7 @@
 """How long an island takes to settle after each load step."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.progress import Progressing
@@ -71,9 +72,12 @@ class Stopwatch(Progressing):
             rounds = np.concatenate([[-1], chunk.rounds[marked]])
             np.maximum(last, rounds[np.searchsorted(rounds, reached) - 1], out=last)
 
-    def steps(self) -> tuple[list[LoadStep], int]:
-        """The steps, and how many of them did not settle in all the time that is promised."""
-        steps, unsettled, timeline = [], 0, self._setting.timeline
+    def steps(self) -> tuple[list[LoadStep], int, list[LoadStep]]:
+        """The steps, and how many of them did not settle in all the time that is promised.
+
+        Last come the steps once more, each with the least times that it can have taken.
+        """
+        steps, unsettled, at_least, timeline = [], 0, [], self._setting.timeline
         for place, (start, end) in enumerate(self._spans.tolist()):
             if end - start < _LASTS or timeline.thinned[timeline.at(start)]:
                 continue
@@ -98,4 +102,8 @@ class Stopwatch(Progressing):
                     grid_right=right,
                 )
             )
-        return steps, unsettled
+            apart, wrong = (self._last_bad[:, place] + 1 - start).clip(0).tolist()
+            at_least.append(
+                replace(steps[-1], estimates_agree=apart or agree, grid_right=wrong or right)
+            )
+        return steps, unsettled, at_least
