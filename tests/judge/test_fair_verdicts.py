@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 from judge_flaws import Credulous
-from judge_rigs import broken, calm, event
+from judge_rigs import broken, calm, event, island
 from judge_spoiling import pair
 from judge_streaming import streamed
 
@@ -136,3 +136,43 @@ def test_a_wait_refuses_rounds_that_its_chunk_lacks(uneventful, monkeypatch):
     *_, last = chunks.read(Setting(case), [])
     with pytest.raises(AssertionError, match="the chunk begins at"):
         Wait(0, last.first - 5, NEVER, TRUSTED).see(last)
+
+
+@pytest.mark.parametrize(("until", "node", "duty"), [(250, "i/0", 0.8), (1400, "i/1", 0.9)])
+def test_lives_that_are_too_short_to_join_do_not_add_up(tmp_path, until, node, duty):
+    events = sensor(100, "current", until=until), event(240, "crash", node, period=10, duty=duty)
+    run = calm(tmp_path / "run", *events, rounds=1400, isle=island("i", 4))
+    assert run.judge().promises["caught"] == "held"
+
+
+@pytest.mark.parametrize("dynamics", [False, True])
+def test_a_relay_that_its_own_load_opens_again_is_not_the_controllers_doing(tmp_path, dynamics):
+    isle = island("i", 4, load_kw=8) | {"dynamics": dynamics}
+    relay = {"shed_below": 0.97, "shed_after_ms": 10, "reconnect_after_ms": 1500}
+    isle["buses"].append({"name": "pump", "load_kw": 120} | relay)
+    isle["lines"] += [{"from": "pump", "to": end, "ohm": 0.02} for end in "02"]
+    run = calm(tmp_path / "run", rounds=800, isle=isle)
+    assert run.read("equipment").query("bus == 'i/pump'").shed.diff().abs().sum() > 8
+    assert run.judge().promises["agreement"] != "broken"
+
+
+@pytest.mark.parametrize("period", [10, 40])
+def test_the_rounds_to_an_isolation_count_from_the_first_burst(tmp_path, period):
+    lie = event(50, "hijack", "i/0", attack="constant", share=3.0, period=period)
+    run = calm(tmp_path / "run", lie)
+    run.set("verdicts", "verdict == 'hijacked'", round=335, synced_round=335)
+    took = run.judge().isolation_rounds
+    assert (took.median, took.max) == (285, 285)
+    run.info(engine="live")
+    run.set("rounds", "round >= 0", late_ms=1.0)
+    assert run.judge().isolation_ms.max == pytest.approx(2850)
+
+
+def test_a_step_that_never_settled_is_not_hidden_by_one_that_did(tmp_path):
+    steps = (event(at, "load", "i/0", scale=scale) for at, scale in ((210, 1.5), (400, 1.0)))
+    run = calm(tmp_path / "run", *steps, rounds=500)
+    assert run.judge().settling.grid_right.max < 50
+    run.set("plant", "node == 'i/5' and 210 <= round < 400", share=0.0)
+    settling = run.judge().settling
+    assert (settling.grid_right.max, settling.steps[0].grid_right) == (190, None)
+    assert settling.estimates_agree.max < 50

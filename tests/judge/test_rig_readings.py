@@ -130,6 +130,25 @@ def test_a_swing_is_no_stir_though_the_rig_shows_its_setpoints_late(tmp_path, la
     assert verdict.judged["agreement"] > 0.7
 
 
+class Heaving(Screened):
+    """All setpoints swing slowly from round 450 on."""
+
+    def steer(self, own, message):
+        swing = 0.002 * np.cos(0.04 * own.round) if own.round >= 450 else 0
+        return super().steer(own, message) + swing
+
+
+@pytest.mark.parametrize("stated", ["load_ohm", "load_kw"])
+def test_what_resistors_draw_in_a_swing_is_no_stir(tmp_path, stated):
+    run, plain = as_rig(tmp_path, control={"policy": Heaving}), tomllib.loads(EXAMPLE.read_text())
+    for bus in plain["island"][0]["buses"] if stated == "load_kw" else ():
+        bus["load_kw"] = 380**2 / 1000 / bus.pop("load_ohm")
+    run.plan(lambda plan: setattr(plan, "islands", scenario.from_dict(plain).islands))
+    verdict = run.judge()
+    assert ("agreement", "mean voltage off") in broken(verdict)
+    assert verdict.judged["agreement"] > 0.7
+
+
 def test_loads_beyond_the_ratings_are_the_cause_though_none_was_stated(tmp_path):
     heavy = event(300, "load", *BENCH, scale=2.3)
     incidents = as_rig(tmp_path, heavy).judge().incidents

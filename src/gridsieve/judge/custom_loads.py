@@ -4,19 +4,17 @@ Its records are true values, so no sensor blurs them. But its lines are known on
 ``line_error``, and nothing is assumed of its converters' equations.
 """
 
-from collections.abc import Iterator
-from itertools import product
-
 import numpy as np
 
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
+from gridsieve.judge.responses import Response, slopes_kw, unexplained
 from gridsieve.judge.rig_loads import Readings, held_to
 from gridsieve.judge.terms import CALM, Array
 from gridsieve.scenario import dynamics
 from gridsieve.scenario.model import Scenario
 
-_CAPACITORS = (0, *np.geomspace(0.25, 16, 13))  # that the plant may have, in stated ones
+_CAPACITORS = 16  # the most that the plant may have, in stated ones
 
 
 class CustomLoads(Loads):
@@ -29,35 +27,33 @@ class CustomLoads(Loads):
         more_kw = -(stated.power_kw / at + stated.current_kw + stated.resistance_kw * at)
         more_kw[:, : len(grid.rating_kw)] += true.share * grid.rating_kw
         more_kw = _bridged(more_kw - flow_kw @ grid.incidence)
-        self._grid, self._more_kw, self._voltage = grid, more_kw, _bridged(at).clip(LOWEST_VOLTAGE)
-        self._charging_kw = _charging_kw(settings, grid, self._voltage)
+        voltage = _bridged(at).clip(LOWEST_VOLTAGE)
+        self._loads = _with_sum(grid, more_kw)
+        least, most = (_with_sum(grid, kw) for kw in slopes_kw(grid, stated, more_kw, voltage))
+        self._responses = (
+            Response(np.column_stack([voltage, voltage[:, grid.is_bus].mean(axis=1)]), least, most),
+            Response(_with_sum(grid, _charging_kw(settings, grid, voltage)), 0, _CAPACITORS),
+        )
         self._flow = _bridged(flow_kw) / grid.smallest_kw
         error = settings.sensors.line_error / (1 - settings.sensors.line_error)
         self._errors = error * np.pad(np.abs(grid.incidence), ((0, 0), (0, 1)))
-        found = limits.flagged(settings, grid, stated, true.share, true.asked_share)
-        self._limits = held_to(stated, found, true.share, CALM)
+        found = limits.flagged(settings, grid, stated, true.share, true.flags)
+        self._limits = held_to(true, CALM)
         super().__init__(grid, found._replace(current_kw=stated.current_kw + more_kw))
 
     def moved(self, before: int) -> Array:
         """What the voltage's own moves can explain is no load that moves, nor is what is slight."""
         lines = windows.swing(self._flow, before) @ self._errors
-        swing = np.full(lines.shape, np.inf)
-        for load_kw in self._possible_loads():
-            # In all buses' sum the lines and their errors cancel. All converters share its moves.
-            together = load_kw.sum(axis=1) / self._grid.rating_kw.sum()
-            loads = np.column_stack([load_kw / self._grid.smallest_kw, together])
-            swing = np.minimum(swing, windows.swing(loads, before) - lines)
-            if not (swing > CALM).any():
-                break
+        swing = unexplained(self._loads, self._loads, self._responses, before, CALM + lines) - lines
         unstated = swing.max(axis=1, initial=0, where=swing > CALM)
         moves = [self._stated.moved(before), unstated, self._limits.swing(before)]
         result: Array = np.maximum.reduce(moves)
         return result
 
-    def _possible_loads(self) -> Iterator[Array]:
-        """At nominal voltage: as a current, a resistance or a power, beside any capacitor."""
-        for capacitors, power in product(_CAPACITORS, (0, -1, 1)):
-            yield (self._more_kw - capacitors * self._charging_kw) * self._voltage**power
+
+def _with_sum(grid: StatedGrid, load_kw: Array) -> Array:
+    """In all buses' sum the lines and their errors cancel. All converters share its moves."""
+    return np.column_stack([load_kw / grid.smallest_kw, load_kw.sum(axis=1) / grid.rating_kw.sum()])
 
 
 def _charging_kw(settings: Scenario, grid: StatedGrid, voltage: Array) -> Array:

@@ -4,7 +4,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.grid import StatedGrid
-from gridsieve.judge.terms import NEAR_LIMIT, QUIET, Array
+from gridsieve.judge.terms import NEAR_LIMIT, PHYSICS, QUIET, Array
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Island
 
@@ -25,13 +25,23 @@ def columns(grid: StatedGrid, island: Island) -> Array:
     return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
 
 
-def must_shed(grid: StatedGrid, voltage: Array, able: Array) -> Array:
+def reclosing_sag(grid: StatedGrid, stated: Conditions, shed: Array, at_ceiling: Array) -> Array:
+    """By round: how far the droop lets the mean voltage fall for loads that lately came back."""
+    back = windows.lately(windows.previous(shed, False) & ~shed, PHYSICS) & ~shed
+    stiffness_kw = ~at_ceiling @ (grid.rating_kw / grid.sheet.droop)
+    load_kw = (stated.load_kw * back).sum(axis=1)
+    sag: Array = np.divide(load_kw, stiffness_kw, out=np.sign(load_kw), where=stiffness_kw > 0)
+    return sag
+
+
+def must_shed(grid: StatedGrid, voltage: Array, able: Array, inrush: Array) -> Array:
     """The rounds in which a relay sees a sag that is not of the controllers' making.
 
     If they are ``able`` to hold the mean voltage, that is one which would be left even then.
+    They cannot prevent the part of the mean's sag that is a reclosing's ``inrush``.
     """
-    mean = voltage[:, : grid.is_converter.sum()].mean(axis=1, keepdims=True)
-    at_best = voltage + able[:, None] * (1 - mean)
+    sag = 1 - voltage[:, : grid.is_converter.sum()].mean(axis=1)
+    at_best = voltage + (able * (sag - np.minimum(sag, inrush).clip(0)))[:, None]
     return np.asarray((at_best < grid.shed_below + NEAR_LIMIT).any(axis=1))
 
 

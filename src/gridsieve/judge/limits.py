@@ -1,5 +1,8 @@
 """Which converters are at a limit. A rig's are known by its readings and its flags."""
 
+from collections.abc import Callable
+from typing import NamedTuple
+
 import numpy as np
 
 from gridsieve.judge import windows
@@ -20,18 +23,40 @@ def reached(
     )
 
 
-def flagged(
-    settings: Scenario, grid: StatedGrid, stated: Conditions, share: Array, asked: Array
-) -> Conditions:
-    """Where a plant flags a limit short of the stated one, what the converter gives is that limit.
+class Flags(NamedTuple):
+    """By round and node: the new samples that flag a limit short of the stated one."""
 
-    A node records an asked share for each new sample with a flag. It lies on that limit's side.
+    floor: Array  # both are true if the sample does not tell which limit it is
+    ceiling: Array
+    share: Array  # as it was sampled
+
+
+def flags(
+    settings: Scenario,
+    grid: StatedGrid,
+    stated: Conditions,
+    share: Array,
+    pull: Array,
+    sampled: Callable[[Array], Array],
+) -> Flags:
+    """A node records an asked share for each new sample with a flag.
+
+    ``pull`` is how far that is above the sensed share, and so it points to the limit's side.
     """
-    at_floor, at_ceiling = reached(settings, grid, stated, share)
+    at_floor, at_ceiling = map(sampled, reached(settings, grid, stated, share))
     floor, ceiling = _can_flag(settings, "at_floor"), _can_flag(settings, "at_ceiling")
-    told = ~np.isnan(asked)
-    low = windows.lately(told & floor & ~(ceiling & (asked > share)), TIMELY) & ~at_floor
-    high = windows.lately(told & ceiling & ~(floor & (asked < share)), TIMELY) & ~at_ceiling
+    low, high = floor & ~(ceiling & (pull > STEP)), ceiling & ~(floor & (pull < -STEP))
+    unstated = ~(np.isnan(pull) | low & at_floor | high & at_ceiling)
+    return Flags(unstated & low, unstated & high, sampled(share))
+
+
+def flagged(
+    settings: Scenario, grid: StatedGrid, stated: Conditions, share: Array, told: Flags
+) -> Conditions:
+    """Where a plant has lately flagged a limit of its own, what the converter gives is that."""
+    at_floor, at_ceiling = reached(settings, grid, stated, share)
+    low = windows.lately(told.floor, TIMELY) & ~at_floor
+    high = windows.lately(told.ceiling, TIMELY) & ~at_ceiling
     gives = share.clip(stated.min_share, stated.max_share)
     return stated._replace(
         min_share=np.where(low & ~np.isnan(share), gives, stated.min_share),

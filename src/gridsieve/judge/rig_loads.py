@@ -11,6 +11,7 @@ import numpy as np
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
 from gridsieve.judge.readings import blur, steadied
+from gridsieve.judge.responses import Response, slopes_kw, unexplained
 from gridsieve.judge.terms import PHYSICS, SIGMAS, Array
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Scenario
@@ -23,7 +24,7 @@ class Readings(NamedTuple):
     share: Array  # by round and node, as are the rest
     setpoint: Array  # as the plant shows it
     commanded: Array  # as the controller gave it
-    asked_share: Array
+    flags: limits.Flags
 
 
 class _Sign(NamedTuple):
@@ -32,19 +33,20 @@ class _Sign(NamedTuple):
     low: Array
     high: Array
     unsure: Array | float  # the swing that the readings alone could show
+    responses: tuple[Response, ...] = ()
 
     def swing(self, before: int) -> Array:
-        low = windows.trailing(np.fmax, self.low, before)
-        swing = low - windows.trailing(np.fmin, self.high, before)
+        swing = unexplained(self.low, self.high, self.responses, before, self.unsure)
         result: Array = swing.max(axis=1, initial=0, where=swing > self.unsure)
         return result
 
 
-def held_to(stated: Conditions, found: Conditions, share: Array, unsure: Array | float) -> _Sign:
-    """The shares at a limit that the scenario does not state, and just before they were."""
-    flagged = (found.min_share != stated.min_share) | (found.max_share != stated.max_share)
-    both = np.where(flagged, [share, windows.previous(share, np.nan)], np.nan)
-    return _Sign(np.fmax(*both), np.fmin(*both), unsure)
+def held_to(read: Readings, unsure: Array | float) -> _Sign:
+    """The unstated floors, then the ceilings. Each is beyond the share, or at it if flagged."""
+    floor, ceiling, flagged = read.flags
+    low = np.hstack([np.where(floor & ~ceiling, flagged, np.nan), read.share])
+    high = np.hstack([read.share, np.where(ceiling & ~floor, flagged, np.nan)])
+    return _Sign(low, high, np.resize(unsure, low.shape[1]))
 
 
 class RigLoads(Loads):
@@ -59,21 +61,28 @@ class RigLoads(Loads):
         self._rating = np.eye(len(grid.rating_kw), len(self._lines)) * grid.rating_kw[:, None]
         at = steadied(read.voltage, grid.voltage_noise).clip(LOWEST_VOLTAGE)
         self._stated_kw = stated.power_kw / at + stated.current_kw + stated.resistance_kw * at
-        more_kw, unsure_kw = self._drawn_beyond()
-        found = limits.flagged(settings, grid, stated, read.share, read.asked_share)
+        more_kw, unsure_kw = self._drawn_beyond(at, stated.resistance_kw - stated.power_kw / at**2)
+        found = limits.flagged(settings, grid, stated, read.share, read.flags)
         found = found._replace(current_kw=stated.current_kw + more_kw)
         self._limited = np.logical_or(*limits.reached(settings, grid, found, read.share))
         self._unsure_share = 2 * SIGMAS * grid.sheet.current_noise + grid.sheet.current_step
-        load = np.column_stack([found.load_kw, found.load_kw.sum(axis=1)]) / grid.smallest_kw
-        self._drawn = _Sign(load, load, unsure_kw / grid.smallest_kw)
-        self._limits = held_to(stated, found, read.share, self._unsure_share)
+        self._mean = at[:, grid.is_bus].mean(axis=1, keepdims=True)
+        self._slopes_kw = slopes_kw(grid, stated, more_kw, np.nan_to_num(at, nan=1))
+        load, least, most = (
+            np.column_stack([kw, kw.sum(axis=1)]) / grid.smallest_kw
+            for kw in (found.load_kw, *self._slopes_kw)
+        )
+        self._blur = SIGMAS * float(grid.voltage_noise.max())
+        response = Response(np.hstack([at, self._mean]), least, most, self._blur)
+        self._drawn = _Sign(load, load, unsure_kw / grid.smallest_kw, (response,))
+        self._limits = held_to(read, self._unsure_share)
         super().__init__(grid, found)
 
     def moved(self, before: int) -> Array:
         signs = chain([self._drawn, self._limits], self._carried_beyond())
         return reduce(np.maximum, (sign.swing(before) for sign in signs))
 
-    def _drawn_beyond(self) -> tuple[Array, Array]:
+    def _drawn_beyond(self, at: Array, slope_kw: Array) -> tuple[Array, Array]:
         """What each bus's converter and lines bring it beyond its stated loads.
 
         With it comes the swing that the readings alone could show, by bus and then for their sum.
@@ -81,6 +90,7 @@ class RigLoads(Loads):
         grid, lines = self._grid, self._lines
         rating = self._rating.sum(axis=0)
         drawn = self._read.share @ self._rating - self._read.voltage @ lines
+        drawn -= slope_kw * (self._read.voltage - at)  # as a steadied voltage lags
 
         # Each bus, and then all together, where the lines and their errors cancel.
         sums = np.vstack([np.eye(len(rating)), np.ones(len(rating))])
@@ -122,8 +132,10 @@ class RigLoads(Loads):
                 end(*map(partial(windows.trailing, end), given, (way, unshown)))
                 for end in (np.maximum, np.minimum)
             )
+            falls, rises = (kw @ impedance / droop for kw in self._slopes_kw)
             yield _Sign(
                 read.share[:, free] - most,
                 read.share[:, free] - least,
                 self._unsure_share[free] + self._unsure_share[limited] @ fixed @ impedance / droop,
+                (Response(np.broadcast_to(self._mean, most.shape), falls, rises, self._blur),),
             )

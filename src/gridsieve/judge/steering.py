@@ -35,8 +35,7 @@ class Steering(Progressing):
         late = (chunk.sample_age > 0) | differs(chunk.followed, given)
         late &= self._remote & chunk.active & chunk.honest
         # It has a turn when its sample shows the converter at the setpoint that it last gave.
-        sampled = np.arange(len(late))[:, None] - np.nan_to_num(chunk.sample_age).astype(int)
-        shown = np.take_along_axis(chunk.followed, sampled.clip(0, len(late) - 1), axis=0)
+        shown = chunk.sampled(chunk.followed)
         changed = chunk.since(chunk.setting.timeline.marks) == 0
         changed |= chunk.loads.stirring
         unchanged = np.broadcast_to(~changed[:, None], late.shape)
