@@ -4,8 +4,10 @@ Found by a model that tested 8f5c3ec1. `caught` broke if its node was off while 
 
 **Cause.** The protocol has neither others' isolations nor malformed datagrams.
 
-**Fix.** gridsieve, which reads the datagrams, isolates the sender of a malformed one. The clause on others' isolations is not asked of such a node. That is an exception, and no mend: the node does go on using the liar's values until it is lied to itself.
+**Fix.** gridsieve, which reads the datagrams, isolates the sender of a malformed one. It also marks a neighbor `suspect` that over `f` others have isolated, and stops listing it after 20 more rounds. In those rounds the program may still use its values.
 
-**Test.** `test_the_sender_of_what_no_program_is_shown_is_isolated`. `test_a_program_cannot_tell_whether_a_neighbor_lied_while_it_was_off` runs two worlds, in which the program gets the same bytes.
+**What failed.** The first mend did not ask the clause of such a node. A second model showed that it then used a liar's values for 900 rounds, with `caught` held. My two worlds had shown only that the program cannot know, while its node does.
 
-**Other ways, none of them built.** Marking the liar `suspect` while still listing it would record something untrue. Not listing it would keep later lies from the program, which `caught` asks it to isolate. Isolating it on others' word would pass a program without a defence. A new field would break programs that read numbers in a stream, as the example does.
+**Test.** `test_the_sender_of_what_no_program_is_shown_is_isolated`, `test_its_node_leaves_out_a_liar_that_others_isolated_while_it_was_off` and the two after it.
+
+**Other ways, none of them built.** Not listing it at once would keep the lies from a program that is slower than its neighbors, but in time. Isolating it on others' word would pass a program without a defence. A new field would break programs that read numbers in a stream, as the example does.

@@ -8,6 +8,8 @@ import pytest
 from firmware_rigs import EXAMPLE
 
 import gridsieve
+from gridsieve.control.baselines import Average
+from gridsieve.control.neighbor import HIJACKED, Finding
 
 LIAR = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "constant", "share": 0.0}
 
@@ -139,16 +141,50 @@ def steady(log):
     return [sys.executable, "-c", STEADY, str(log)]
 
 
-def test_a_program_cannot_tell_whether_a_neighbor_lied_while_it_was_off(tmp_path):
-    """So it may neither leave that one out, which would break `stale`, nor be asked to."""
-    crash = {"at": 240, "until": 300, "do": "crash", "nodes": ["isle/0"]}
-    longer = crash | {"until": 301}  # as storing the others' records takes it a round
-    promises = {}
-    for world, events in ("honest", [longer]), ("lied", [crash, LIAR | {"until": 270}]):
-        command = steady(tmp_path / world)
-        program = {"nodes": [f"isle/{n}" for n in range(4)], "command": command, "screens": True}
-        tables = {"island": [{"name": "isle", "controllers": 4, "degree": 3}], "event": events}
-        tables |= {"rounds": 600, "control": {"policy": "average"}, "program": [program]}
-        promises[world] = gridsieve.run(tables, engine="virtual", report=False).verdict.promises
-    assert (tmp_path / "honest-0").read_text() == (tmp_path / "lied-0").read_text()
-    assert promises["lied"]["caught"] == "held"
+def four_steady(tmp_path, *events, **tables):
+    nodes = [f"isle/{n}" for n in range(4)]
+    program = {"nodes": nodes, "command": steady(tmp_path / "log"), "screens": True}
+    plain = {"island": [{"name": "isle", "controllers": 4, "degree": 3}], "event": list(events)}
+    plain |= {"rounds": 450, "control": {"policy": "average"}, "program": [program]}
+    return gridsieve.run(plain | tables, tmp_path / "run", engine="virtual", report=False)
+
+
+OFF = {"at": 240, "until": 300, "do": "crash", "nodes": ["isle/0"]}
+OVERTAKEN = {"at": 250, "until": 253, "do": "link", "links": [["isle/2", "isle/0"]], "delay_ms": 40}
+
+
+def test_its_node_leaves_out_a_liar_that_others_isolated_while_it_was_off(tmp_path):
+    run = four_steady(tmp_path, OFF, LIAR | {"until": 270})
+    assert marks_on(run, "isle/2").query("observer == 'isle/0'").verdict.iloc[-1] == "suspect"
+    words = (tmp_path / "log-0").read_text().splitlines()[-1].split()
+    assert words[9 + int(words[7]) :: 7] == ["1", "3"]
+    assert run.verdict.promises["caught"] == "held"
+
+
+def test_it_is_first_shown_that_liar_for_long_enough_to_isolate_it(tmp_path):
+    verdict = example(tmp_path, event=[OFF | {"nodes": ["isle/1"]}, LIAR]).verdict
+    assert (verdict.promises["caught"], verdict.uncaught) == ("held", 0)
+
+
+def test_the_others_isolations_do_not_pass_a_program_without_a_defence(tmp_path):
+    sound = steady(tmp_path / "log")
+    meek = [word.replace("3 if sent", "0 if sent") for word in sound]
+    programs = [
+        {"nodes": [f"isle/{n}" for n in nodes], "command": command, "screens": True}
+        for nodes, command in (("0", meek), ("123", sound))
+    ]
+    caught = four_steady(tmp_path, LIAR, program=programs).verdict.findings["caught"]
+    assert [(one.node, one.round) for one in caught.violations] == [("isle/0", 270)]
+
+
+class Alert(Average):
+    def judge(self, own, neighbor):
+        return Finding(HIJACKED, "no share") if neighbor.message.est_share == 0 else None
+
+
+@pytest.mark.parametrize("tables", [{}, {"program": [], "control": {"policy": Alert}}])
+@pytest.mark.parametrize(("until", "fault"), [(253, OVERTAKEN), (260, OFF | {"until": 258})])
+def test_no_mark_is_due_for_lies_that_were_never_shown(tmp_path, until, fault, tables):
+    run = four_steady(tmp_path, LIAR | {"until": until}, fault, rounds=300, **tables)
+    assert (run.verdict.promises["caught"], run.verdict.uncaught) == ("held", 1)
+    assert {*run.frame("arrivals").to} == {"isle/1", "isle/3"}

@@ -1,15 +1,17 @@
 """A program that screens: it gets its neighbors' values as they came, and is the node's policy."""
 
+from collections import Counter
 from typing import Final
 
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import FAULTY, HIJACKED, SUSPECT, Finding, Neighbor
+from gridsieve.control.neighbor import EXCLUDED, FAULTY, HIJACKED, SUSPECT, Finding, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.errors import SimulatorError
 from gridsieve.firmware.program import ProgramProcess, state
 from gridsieve.scenario.programs import BOTH_SCREEN
 
+_HEARING_ROUNDS: Final = 20  # as long as `caught` gives a program to isolate a liar itself
 _MARKS: Final = (
     None,
     *(Finding(verdict, "its program says so") for verdict in (SUSPECT, FAULTY, HIJACKED)),
@@ -23,7 +25,9 @@ class ProgramPolicy(Policy):
         if replaced.screens():
             raise SimulatorError(BOTH_SCREEN)
         super().__init__(replaced.site, replaced.options)
-        self.isolates_malformed = True  # as the program never sees such a datagram
+        self.is_program = True
+        self.listed: list[int] = []  # the neighbors in this round's line, by index
+        self._hearings: Counter[int] = Counter()  # by slot: the lines since others isolated it
         self._process, self._replaced = process, replaced
         self._findings: dict[int, Finding | None] = {}  # by slot, from the last answer
         self._setpoint = 0.0
@@ -45,11 +49,8 @@ class ProgramPolicy(Policy):
 
     def prepare(self, own: Own, message: Message) -> None:
         lines = own.sample.lines
-        heard = [
-            one
-            for one in own.neighbors
-            if one.audible(own.round) and not (one.accused or one.message.flags)
-        ]
+        heard = [one for one in own.neighbors if self._lists(own, one)]
+        self.listed = [one.index for one in heard]
         numbers = [*state(message), len(lines), *lines, len(heard)]
         for one in heard:
             theirs = one.message
@@ -60,6 +61,15 @@ class ProgramPolicy(Policy):
         # A mark on one that is no longer listed is out of date, but an isolation is still owed.
         self._findings = {slot: one for slot, one in self._findings.items() if one is _MARKS[-1]}
         self._findings |= {one.slot: _MARKS[mark] for one, mark in zip(heard, marks, strict=True)}
+
+    def _lists(self, own: Own, neighbor: Neighbor) -> bool:
+        """No line tells of others' isolations, so the node leaves such a liar out for it."""
+        is_heard = neighbor.audible(own.round) and not (neighbor.accused or neighbor.message.flags)
+        if neighbor.on_record is not EXCLUDED:
+            del self._hearings[neighbor.slot]
+        elif is_heard:
+            self._hearings[neighbor.slot] += 1
+        return is_heard and self._hearings[neighbor.slot] <= _HEARING_ROUNDS
 
     def rule(self, message: Message) -> tuple[float, float]:
         return message.input_voltage, message.input_share

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from gridsieve.records.layouts import TRACE
 from gridsieve.records.parcel import Records
-from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, LISTENING, RECEIVED, SENT
+from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, LISTENING, PASSED_OVER, RECEIVED, SENT
 from gridsieve.runfolder.arrivals import datagram_numbers
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
@@ -114,7 +114,7 @@ class BlackHoles(Struct):
 
 def _arrived(traces: Records) -> NDArray[Any]:
     keys = datagram_numbers(traces) << 32 | traces["round"]
-    receipts = np.sort(keys[traces["event"] == RECEIVED])
+    receipts = np.sort(keys[np.isin(traces["event"], (RECEIVED, PASSED_OVER))])
     earlier = receipts.searchsorted(keys - _SETTLED_ROUNDS)
     return np.asarray(earlier < receipts.searchsorted(keys + _SETTLED_ROUNDS, "right"))
 

@@ -13,6 +13,7 @@ from gridsieve.control.wire.packet import sender_in
 from gridsieve.records.raw import (
     CLOCK_SKEW_ROUNDS,
     OLDEST_LIE_ROUNDS,
+    PASSED_OVER,
     RECEIVED,
     Notes,
     write_trace,
@@ -32,10 +33,15 @@ class Deliveries:
     A row only says whose datagrams came. While a neighbor may be lying, each of its datagrams also
     leaves a trace, and gathering matches those with the traces of the lies. A neighbor on another
     host may be lying at any time, since that host can have an injected hijack which this one lacks.
+
+    A policy that does not screen is not shown every message. Its traces wait until that is known.
     """
 
     def __init__(self, kit: Kit) -> None:
         self.senders: i64 = 0  # of this round, as a bit for each slot
+        self.shows_all = True
+        self._waiting: list[tuple[int, int]] = []  # sender and fingerprint
+        self._last_waits = False
         self._round: i64 = 0
         self._place = kit.place
         self._bits = vec[i64]([0] * kit.site.grid.size)  # by index
@@ -65,16 +71,38 @@ class Deliveries:
             self._review(round)
 
     def see(self, frame: Frame) -> None:
-        sender = sender_in(frame)
+        sender, self._last_waits = sender_in(frame), False
         if 0 <= sender < len(self._bits):
             bit = self._bits[sender]
             self.senders |= bit
             if bit & self._traced:
-                hashed = frame.fingerprint()
-                write_trace(self._traces, self._round, sender, self._place, RECEIVED, hashed)
+                if self.shows_all:
+                    self._trace(RECEIVED, sender, frame.fingerprint())
+                else:
+                    self._waiting.append((int(sender), int(frame.fingerprint())))
+                    self._last_waits = True
+
+    def pass_over_last(self) -> None:
+        if self._last_waits:
+            sender, hashed = self._waiting.pop()
+            self._trace(PASSED_OVER, sender, hashed)
+
+    def keep_newest(self, senders: list[int]) -> None:
+        """Pass over all but the last of each of these."""
+        waiting, self._waiting = self._waiting, []
+        newest = dict(waiting)
+        for sender, hashed in waiting:
+            is_shown = sender in senders and newest[sender] == hashed
+            self._trace(RECEIVED if is_shown else PASSED_OVER, sender, hashed)
+
+    def _trace(self, kind: i64, sender: i64, hashed: i64) -> None:
+        write_trace(self._traces, self._round, sender, self._place, kind, hashed)
 
     def note(self, notes: Notes) -> None:
         if self.senders & self._traced:
+            while self._waiting:
+                sender, hashed = self._waiting.pop(0)
+                self._trace(RECEIVED, sender, hashed)
             notes.traces(self._round, [self._traces.getvalue()])
             self._traces.truncate(0)
 

@@ -33,9 +33,6 @@ class Exclusion:
             case.settings.control.policy == "screened" and "left_out" not in case.unrecorded.tables
         )
         self._takes_readings = screened or case.leaves_out
-        # A screening program is told of no other node's isolations.
-        untold = {node for one in case.settings.programs if one.screens for node in one.nodes}
-        self._is_told = ~np.isin(np.array(setting.graph.names)[self._neighbors], [*untold])
 
     def see(self, chunk: Chunk) -> None:
         setting, new, liar = self._setting, chunk.new, self._liar
@@ -50,7 +47,7 @@ class Exclusion:
         if self._takes_readings:
             trusts[new] = held == TRUSTED
         own = chunk.held[:, self._edges]
-        trusts[:, self._neighbors] |= (own & LEFT_OUT == 0) & self._is_told
+        trusts[:, self._neighbors] |= own & LEFT_OUT == 0
         isolated = (own == HIJACKED) & chunk.healthy[:, self._neighbors]
         enough = isolated.sum(axis=1) > setting.case.settings.control.f
         owing = trusts & ~chunk.honest[:, [liar]] & enough[:, None]
