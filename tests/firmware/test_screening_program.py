@@ -188,3 +188,18 @@ def test_no_mark_is_due_for_lies_that_were_never_shown(tmp_path, until, fault, t
     run = four_steady(tmp_path, LIAR | {"until": until}, fault, rounds=300, **tables)
     assert (run.verdict.promises["caught"], run.verdict.uncaught) == ("held", 1)
     assert {*run.frame("arrivals").to} == {"isle/1", "isle/3"}
+
+
+@pytest.mark.parametrize(
+    "gap",
+    [
+        {"do": "cut", "until": 350, "nodes": ["isle/2"]},
+        {"do": "pause", "until": 350, "nodes": ["isle/2"]},
+        {"do": "reinstate", "nodes": ["isle/1"]},
+        {"do": "reinstate", "nodes": ["isle/2"]},
+    ],
+)
+def test_a_gap_is_not_taken_for_its_trust_in_a_broken_sensor(tmp_path, gap):
+    fault = {"do": "sensor", "sensor": "current", "fault": "bias", "size": 0.3}
+    events = [{"at": 250, "nodes": ["isle/2"], **fault}, {"at": 320, **gap}]
+    assert example(tmp_path, event=events, rounds=450).verdict.promises["caught"] == "held"

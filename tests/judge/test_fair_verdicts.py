@@ -176,3 +176,10 @@ def test_a_step_that_never_settled_is_not_hidden_by_one_that_did(tmp_path):
     settling = run.judge().settling
     assert (settling.grid_right.max, settling.steps[0].grid_right) == (190, None)
     assert settling.estimates_agree.max < 50
+
+
+def test_a_detector_may_keep_his_link_left_out(tmp_path):
+    tap = event(220, "false_data", "i/2", channel="link", voltage=0.05, until=320)
+    run = calm(tmp_path / "run", tap, control={"policy": "trust"})
+    assert len(run.read("verdicts").query("subject == 'i/2' and verdict == 'suspect'"))
+    assert run.judge().promises["stale"] == "held"

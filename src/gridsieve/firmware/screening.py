@@ -4,7 +4,15 @@ from collections import Counter
 from typing import Final
 
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import EXCLUDED, FAULTY, HIJACKED, SUSPECT, Finding, Neighbor
+from gridsieve.control.neighbor import (
+    EXCLUDED,
+    FAULTY,
+    HIJACKED,
+    SUSPECT,
+    UNASKED,
+    Finding,
+    Neighbor,
+)
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.errors import SimulatorError
@@ -45,7 +53,8 @@ class ProgramPolicy(Policy):
         return self._findings.get(neighbor.slot)
 
     def note_reinstatement(self, own: Own, neighbor: Neighbor) -> None:
-        self._findings.pop(neighbor.slot, None)
+        if self._findings.get(neighbor.slot):
+            self._findings[neighbor.slot] = UNASKED
 
     def prepare(self, own: Own, message: Message) -> None:
         lines = own.sample.lines
@@ -59,7 +68,11 @@ class ProgramPolicy(Policy):
         values, marks = self._process.exchange(own.round, numbers, len(heard))
         self._setpoint, message.input_voltage, message.input_share = values
         # A mark on one that is no longer listed is out of date, but an isolation is still owed.
-        self._findings = {slot: one for slot, one in self._findings.items() if one is _MARKS[-1]}
+        self._findings = {
+            slot: one if one is _MARKS[-1] else UNASKED
+            for slot, one in self._findings.items()
+            if one
+        }
         self._findings |= {one.slot: _MARKS[mark] for one, mark in zip(heard, marks, strict=True)}
 
     def _lists(self, own: Own, neighbor: Neighbor) -> bool:

@@ -99,8 +99,9 @@ class BrokenSensors:
         An older mark counts once all messages from before the fault showed are too old to use.
         """
         graph, inside = self._setting.graph, self._setting.inside[chunk.stretch, None]
+        afresh = chunk.fresh | self._setting.timeline.ordered[chunk.stretch]
         lasts = shows & inside & ~chunk.restarted[:, graph.subject]
-        lasts &= (chunk.healthy & ~chunk.restarted)[:, graph.observer]
+        lasts &= (chunk.healthy & ~afresh)[:, graph.observer]
         given = named & (~windows.previous(named, False) | (windows.streak(lasts) > TIMELY))
         return chunk.accrued((sensor, "stands"), given, lasts) > 0
 

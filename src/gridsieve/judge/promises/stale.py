@@ -158,7 +158,7 @@ class Stale(Check):
         """The edges that have been in reach for 200 rounds since the last attack, fault or stir."""
         in_reach = self.timeline.in_reach[chunk.stretch]
         cause = attacked | chunk.loads.stirring
-        calm = np.broadcast_to(~cause[:, None], in_reach.shape)
+        calm = ~cause[:, None] & ~self.timeline.altered[chunk.stretch]
         return chunk.accrued("seen calm", in_reach, calm) > QUIET
 
 
