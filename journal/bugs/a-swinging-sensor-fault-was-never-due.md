@@ -8,7 +8,7 @@ A model that tested 0.4.0 from outside found this. A detector that took 450 roun
 
 **Test.** The rows `misses a sine` and `misses bursts` of `tests/judge/test_flaws_beside_nuisances.py`.
 
-One cell is still wrong, and is an expected failure. A controller that steers by its dead ammeter drives its converter to a limit, where the promise pauses the deadline.
+On a user's plant, one cell stayed wrong at first: its converter seemed to be at a limit, where the promise pauses the deadline. It came right with [the new reading of flags](a-swing-that-touched-a-limit-was-a-stir.md).
 
 My first fix added bursts up as one fault, but asked for a new mark in each. A fault that the data sheet hides need be named only once, so the stock controller failed falsely. A model that tested the fix found that.
 Both counts now go by the same span (`test_and_only_once_for_all_its_bursts` in `tests/judge/test_duties.py`).

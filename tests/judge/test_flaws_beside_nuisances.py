@@ -114,11 +114,10 @@ def run_of(out, flaw, *worlds):
     return record(out, tables | {"control": {"policy": flaw}})
 
 
-HIDDEN = {("misses bursts", "a user's plant"): "it drives its converter to a limit, which pauses"}
 MISSED = {("trusts on a full disk", "a battery"): "shares settle slowly around a frozen converter"}
 
 
-@pytest.mark.parametrize(("name", "nuisance"), cells(HIDDEN))
+@pytest.mark.parametrize(("name", "nuisance"), cells({}))
 def test_a_flaw_is_found_as_the_run_goes_on_and_afterwards(tmp_path, name, nuisance):
     flaw, world, clause = FLAWS[name]
     flawed = run_of(tmp_path / "run", flaw, NUISANCES[nuisance], world)
