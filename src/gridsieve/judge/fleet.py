@@ -174,6 +174,12 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
         if (least := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
             notes.append(f"Not all islands got that far: {least.verdict.name} ran {least.rounds}.")
+    for at, host in enumerate(run.hosts):
+        if host.ran_until:
+            notes.append(
+                f"Host {at} missed the stop, and ran {host.ran_until} rounds. Those after the stop "
+                "are not judged, whatever was announced of them."
+            )
     notes += [f"Just before it failed, {line}." for _, line in hosts.gone(run, last_moments=True)]
     if full := sorted({seen.node for seen in run.full_sockets}):
         notes.append(f"A full socket dropped datagrams for {_some(full)}. That excuses nothing.")

@@ -12,6 +12,11 @@ from gridsieve.records import log
 from gridsieve.records.observations import Broken, Isolated, Note
 from gridsieve.records.segment import SegmentKey
 
+HEARS_A_STOP_LATE = """
+from gridsieve.engine.live.dispatcher import Dispatcher
+Dispatcher.end = lambda self, round, end=Dispatcher.end: max(end(self, round), 500)
+"""
+
 
 def test_news_waits_until_the_segment_with_its_round_is_backed_up():
     embargo, note = Embargo(), Note(30, "other news")
@@ -99,3 +104,18 @@ def test_fail_fast_ends_the_run_of_a_host_without_a_backup(part, write):
     first.says("--fail-fast ends the run")
     first.ends(1)
     assert "is broken at isle-0" in first.text
+
+
+@pytest.mark.serial
+def test_host_0_tells_nothing_from_after_a_stop_that_another_host_missed(part, write, tmp_path):
+    write(
+        scenario(ENDLESS, hijack(20, "isle-1/0"), hijack(400, "isle-1/1"), islands=2, controllers=8)
+    )
+    (tmp_path / "sitecustomize.py").write_text(HEARS_A_STOP_LATE)
+    first = part(0, 2, "--slowdown", 1)
+    part(1, 2, "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
+    first.says("isle-1/0 isolated by")
+    assert operator.stop(first.out) < 400
+    first.ends(0, 3)
+    assert "isle-1/1 isolated by" not in first.text
+    assert any("Host 1 missed the stop" in note for note in first.summary["notes"])

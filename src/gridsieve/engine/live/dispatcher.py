@@ -62,6 +62,7 @@ class Dispatcher:
         self._placed = 0  # how many of the book's events those allow for
         self._incarnation = -1  # until the workers start
         self._mates_end = 0
+        self._ended_at = scenario.rounds  # by the workers here, once they have
         self._alone = hosts == 1
         self._checker = Checker(scenario)
         self._numbering = Numbering(scenario.events)
@@ -131,6 +132,7 @@ class Dispatcher:
         """The log gets the events that came too late for the workers, too."""
         with self.changed:
             if self._running is not None:
+                self._ended_at = self._running.group.clock.end
                 settled = {one.id for one in self.book.ready} | self.book.withdrawn.keys()
                 self._running.recorder.add(*(e for e in self.book.known if e.id not in settled))
             self._running = None
@@ -161,6 +163,15 @@ class Dispatcher:
             if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
                 end = min(end, self._mates_end)
             return max(min(end, self._rounds), self.least_end())
+
+    def is_after_the_stop(self, round: int, island: str) -> bool:
+        """Whether only a host that missed the stop, which this one has obeyed, ran that round."""
+        with self.changed:
+            stop, timetable = self.book.stop, self.timetable
+            if stop is None or timetable is None:
+                return False
+            end = max(stop.round, self._ended_at, self.least_end())
+            return round >= end and island in timetable.islands(timetable.together)
 
     def end_with_mates(self, end: int) -> None:
         """Hosts of a cell that is behind hear of a stop in different rounds. The first decides."""

@@ -25,6 +25,7 @@ from gridsieve.records.observations import (
     Failed,
     Isolated,
     Killed,
+    Marked,
     Mishap,
     Note,
     Observation,
@@ -282,7 +283,7 @@ class Supervision:
             self._injections += 1
             self._bulletin.plan([injected.event])
             self._progress.injected(injected.event)
-        news = shown + self._peers.exchange(shown)
+        news = shown + [seen for seen in self._peers.exchange(shown) if not self._is_void(seen)]
         self._progress.news(news)
         for seen in news:
             self._show(seen)
@@ -290,6 +291,12 @@ class Supervision:
         if is_broken and self._fail_fast and self._dispatcher.book.stop is None:
             self._progress.note("--fail-fast ends the run")
             self._dispatcher.stop("interrupted")
+
+    def _is_void(self, seen: Observation) -> bool:
+        if not isinstance(seen, Isolated | Marked | Broken):
+            return False
+        island = seen.island if isinstance(seen, Broken) else seen.node.partition("/")[0]
+        return self._dispatcher.is_after_the_stop(seen.round, island)
 
     def _show(self, seen: Observation) -> None:
         if isinstance(seen, Isolated):
