@@ -18,7 +18,24 @@ So each rule also ran on drawn sites of its own kind, and on the honest sites th
 | | the 500 honest | 5 | 0 | 1 | |
 | A reserve of 0.02, or 0.1 in doubt | the 400 with a majority | 143 | 30 | 6 | no |
 | | the 500 honest | 5 | 0 | 4 | |
+| [Haste in a sag](bugs/a-swell-lasts-far-from-the-free-converters.md) | 300 with a far swell | 101 | 52 | 1 | no |
+| | the 400 with a majority | 143 | 1 | 19 | |
 | Feed the grid's fall forward into the filter | 300 with a majority | 108 | 18 to 32 | 0 or 1 | no |
+
+The rules that are kept then ran together, with [the test for a noisy ammeter](bugs/a-small-droop-hides-a-noisy-ammeter.md), on fresh seeds.
+
+| sites | failed before | mended | newly broken |
+|---|---|---|---|
+| 1,000 of the four fuzzers | 7 | 0 | 0 |
+| 3,000 more, with the haste too | 40 | 2 | 1 |
+| 300 with a bias at a limit | 43 | 37 | 0 |
+| 300 with one free converter | 122 | 87 | 0 |
+| 300 with a lying majority | 111 | 32 | 4 |
+| 300 with a false overload | 249 | 54 | 3 |
+| 300 honest, near an overload | 7 | 0 | 1 |
+
+None had a false alarm, or broke `range`, `hold`, `stale` or `durable`. The two single new failures are of the slow news. Both broke `safe` before too, and now lack a cause.
+On wide seed 45103035 the same collapse ends sooner. The honest site has the same sag to 0.929, whose cause had been `step`. The seven under a majority were not traced.
 
 **The reserve** mends three expected failures, but honest islands pay for it: besides the 4, 5 more became unsafe with a cause. On wide seed 61520272 it ends a sag later, and `agreement` then breaks.
 

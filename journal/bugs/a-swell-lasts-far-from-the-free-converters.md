@@ -5,6 +5,11 @@
 **Causes.** The lift's threefold haste ends once the mean is 0.02 off, as the urge takes over there. But a node gets that urge only as far as its own bus is off.
 And a node spends all borrowed turns on small news, so a bus that then leaves its limits cannot say so for up to 27 rounds.
 
+**Tried: the haste stays in a sag,** as far as the urge does not replace it, while the converters have 0.3 of room. Of 300 drawn sites like the first case, 101 were unsafe. It mended 52 and broke 1.
+But liars can feign the sag: of 400 islands with a lying majority, it overloaded 19 more and mended 1. Ending the haste once the node's own bus is 0.02 off the other way took most of that back, and still mended 51 of 108 fresh sites.
+That form newly broke none of 3,000 fuzzer seeds, but failed two tests. "a majority flips the mean alone" overloaded a converter again, and in `test_so_they_do_where_the_grid_rings_nearly_in_step_with_the_rounds`, `screen` named a healthy node.
+The second was not traced. It is not in, but it is the next thing to try.
+
 The tester tried to save the last turn of a bus within 0.03 of a limit. That mended the second case, but its twin on only 1 of 3 seeds, and failed three tests.
 
 **Tests.** "a swell far from the free converters" and "a swell after much small news" in `tests/attacks/test_attack_sites.py`.

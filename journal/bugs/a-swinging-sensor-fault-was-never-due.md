@@ -12,4 +12,4 @@ On a user's plant, one cell stayed wrong at first: its converter seemed to be at
 
 My first fix added bursts up as one fault, but asked for a new mark in each. A fault that the data sheet hides need be named only once, so the stock controller failed falsely. A model that tested the fix found that.
 Both counts now go by the same span (`test_and_only_once_for_all_its_bursts` in `tests/judge/test_duties.py`).
-It also found two true misses of the stock controller, which are expected failures in that file: a small bias in one round of four is never marked, and with noisy sensors a mark lapses after a pause.
+It also found two true misses of the stock controller. A small bias in one round of four was never marked, which [the test for a noisy ammeter](a-small-droop-hides-a-noisy-ammeter.md) mends. With noisy sensors a mark lapses after a pause, which is an expected failure in that file.
