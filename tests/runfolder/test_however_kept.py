@@ -147,12 +147,16 @@ def spread(top, events=()):
     return scenarios.from_dict(keys | {"disk_budget_gb": 1e-4}), pairs
 
 
+def break_range(segment):
+    rows = np.frombuffer(segment.rows[0].data, layouts.ROW).copy()
+    rows["est_share"] = 9.0
+    segment.rows[0].data = rows.tobytes()
+
+
 def test_a_break_in_a_log_that_comes_late_is_not_thinned_unseen(tmp_path):
     cut = {"at": 600, "until": 4200, "do": "cut", "nodes": ["a/0"]}
     plan, pairs = spread(tmp_path, [cut])
-    rows = np.frombuffer(pairs[20][1].rows[0].data, layouts.ROW).copy()
-    rows["est_share"] = 9.0
-    pairs[20][1].rows[0].data = rows.tobytes()
+    break_range(pairs[20][1])
     segments = [one for pair in pairs for one in pair]
     gather(save(tmp_path / "whole", segments), workers=1, sync=False)
     assert judge.judge(tmp_path / "whole", workers=1).promises["range"] == "broken"
@@ -169,3 +173,28 @@ def test_a_spread_islands_budget_counts_the_logs_of_all_its_hosts(tmp_path):
     plan = replace(plan, disk_budget_gb=(1.5 * logged + 5 * sizes.STORE_BYTES) / 1e9)
     host = followed(plan, segments, tmp_path / "run")
     assert gather(host.folder, workers=1, sync=False).thinned
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_spread_run_gives_the_same_answers_however_late_a_log_comes(seed, tmp_path):
+    draw = random.Random(seed)
+    first, end = draw.randrange(300, 1500), draw.choice([ROUNDS, draw.randrange(3500, ROUNDS, 100)])
+    away = range(first, draw.randrange(first + 1, ROUNDS))
+    cut = {"at": away.start, "until": away.stop, "do": "cut", "nodes": ["a/0"]}
+    plan, pairs = spread(tmp_path, draw.sample([cut, drawn_event(draw, "a")], draw.randrange(3)))
+    if end < ROUNDS:
+        for last, finished in zip(pairs[end // 100 - 1], pairs[-1], strict=True):
+            last.end, last.stop_round, last.start = "asked", end, finished.start
+            last.stores = finished.stores
+    if draw.random() < 0.5:
+        break_range(pairs[draw.randrange(3, end // 100)][1])
+    segments = [one for pair in pairs for one in pair if one.rounds <= end]
+    save(tmp_path / "whole", segments)
+    segments.sort(key=lambda one: away.stop if one.key.host and one.rounds in away else one.rounds)
+    followed(plan, segments, tmp_path / "run")
+    found = []
+    for folder in tmp_path / "whole", tmp_path / "run":
+        gather(folder, workers=1, sync=False)
+        verdict = judge.judge(folder, workers=1)
+        found.append((verdict.promises, verdict.liars, verdict.incidents))
+    assert found[0] == found[1]
