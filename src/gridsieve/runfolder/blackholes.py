@@ -2,6 +2,7 @@
 
 A datagram is lost if it left for another host, and its receiver listened in vain. Those that
 directly follow such a one count too, if the receiver stopped listening before their time was up.
+For the first, a shorter time will do if nothing at all came over the link meanwhile.
 """
 
 from collections.abc import Iterator
@@ -87,6 +88,7 @@ class BlackHoles(Struct):
         arrived = _arrived(traces)
         due = (traces["event"] <= SENT) & (settled_at >= start) & (settled_at < end)
         is_known = arrived | _awaited(traces, _LOST_ROUNDS)
+        is_known |= _awaited(traces, TIMELY_ROUNDS) & _fell_silent(traces)
         due &= is_known | _awaited(traces, 0)
         self._follow(traces.compress(due), arrived[due], is_known[due])
 
@@ -100,7 +102,7 @@ class BlackHoles(Struct):
     def _follow(
         self, sent: Records, arrived: NDArray[np.bool_], is_known: NDArray[np.bool_]
     ) -> None:
-        keys = sent["to"].astype(np.int64) << 16 | sent["node"]
+        keys = _link_numbers(sent)
         order = np.lexsort((sent["round"], keys))
         fates = np.column_stack((sent["round"], SENT - sent["event"], arrived, is_known))[order]
         distinct, firsts = np.unique(keys[order], return_index=True)
@@ -113,10 +115,24 @@ class BlackHoles(Struct):
 
 
 def _arrived(traces: Records) -> NDArray[Any]:
-    keys = datagram_numbers(traces) << 32 | traces["round"]
+    return _has_receipt(traces, datagram_numbers(traces), -_SETTLED_ROUNDS, _SETTLED_ROUNDS)
+
+
+def _fell_silent(traces: Records) -> NDArray[Any]:
+    """Slow code cannot do that to a link for over 10 datagrams, since it skips what it misses."""
+    return ~_has_receipt(traces, _link_numbers(traces), 1, TIMELY_ROUNDS)
+
+
+def _link_numbers(traces: Records) -> NDArray[Any]:
+    return np.asarray(traces["to"].astype(np.int64) << 16 | traces["node"])
+
+
+def _has_receipt(traces: Records, numbers: NDArray[Any], first: int, last: int) -> NDArray[Any]:
+    """Whether one of each one's number was received, from so many rounds after it to so many."""
+    keys = numbers << 32 | traces["round"]
     receipts = np.sort(keys[np.isin(traces["event"], (RECEIVED, PASSED_OVER))])
-    earlier = receipts.searchsorted(keys - _SETTLED_ROUNDS)
-    return np.asarray(earlier < receipts.searchsorted(keys + _SETTLED_ROUNDS, "right"))
+    earlier = receipts.searchsorted(keys + first)
+    return np.asarray(earlier < receipts.searchsorted(keys + last, "right"))
 
 
 def _awaited(traces: Records, rounds: int) -> NDArray[Any]:

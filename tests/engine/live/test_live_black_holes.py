@@ -145,9 +145,15 @@ def test_a_lossy_way_to_one_port_is_measured():
     assert holes(exchange(lost=[at for at in FAULT if at % 5]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may only have been late")
-def test_so_are_losses_that_begin_in_the_last_20_rounds():
-    assert holes(exchange(lost=range(385, ROUNDS)))
+@pytest.mark.parametrize("block", [1, 7, ROUNDS])
+@pytest.mark.parametrize(("start", "until"), [(385, NEVER), (389, NEVER), (383, 395)])
+def test_so_are_losses_that_begin_in_the_last_20_rounds(start, until, block):
+    found = holes(exchange(lost=range(start, until)), block=block)
+    assert found == [("isle-0/1", "isle-0/0", start, until)]
+
+
+def test_a_receiver_that_stalls_into_the_end_has_lost_nothing():
+    assert not holes(exchange(skipped=range(385, ROUNDS)))
 
 
 @pytest.mark.serial
