@@ -8,4 +8,5 @@ Found by a model that tested the fix which lets no stop take back a round. It wa
 
 **Test.** `test_a_host_that_missed_a_stop_counts_only_as_far_as_it_was_by_then`.
 
-The run can still be longer than `stop` says, by what the cut-off host was ahead when the order was due.
+The run can still be longer than `stop` says, by what the cut-off host was ahead when the order was due. An order is due 0.6 s after it is given, and a host that catches up runs 120 rounds in that time.
+In two seeds of a campaign of faults that added 90 and 100 rounds. The plant had ended, an event fell in them, and the runs were inconclusive.
