@@ -4,3 +4,5 @@ A model that tested the operator's tools found this, in 0.4.0 too. `expand` writ
 
 Twice I had taught one more rule to read `only_generates`. Now such a bus is turned back into what the user wrote before any profile is read, and those clauses are gone.
 The test is `test_a_profile_means_the_same_in_an_expanded_scenario`.
+
+The same model then wrote a load into such a bus, and events for the island passed it over. The mark now counts only while the bus has nothing but a negative load.

@@ -14,3 +14,5 @@ A later model found that my mend dated a fault too widely. With dynamics, a row 
 A row now counts only if that test fails within its own delay afterwards. Asking both tests to fail in the same row lost a fault of three rows. The test is `test_a_fault_makes_no_findings_of_the_transients_around_it`.
 
 Another found that one missed poll, in a log stamped in whole seconds, paired rows of different instants. Rows within a tick now meet only those of a node with as many: `test_a_missed_poll_pairs_no_rows_of_different_instants`.
+
+Two nodes that each missed another poll had equal counts, and were still paired. A tick with fewer rows than those beside it is now paired with no other node's.

@@ -419,3 +419,11 @@ def test_a_profile_means_the_same_in_an_expanded_scenario(site, drives):
     profile = HOURLY | {"drives": drives} | ({} if drives == "load_factor" else KW)
     expanded = scenario.to_dict(site.build(files)) | {"profile": [profile]}
     assert scenario.from_dict(expanded, base=site.folder) == site.build(files, profile)
+
+
+def test_a_load_that_is_written_into_an_expanded_scenario_follows_its_island(site):
+    built = site.build({"buses.csv": BOTH})
+    built.islands[0].buses[-1].load_kw = 20
+    double = {"at": 100, "do": "load", "island": "shops", "scale": 2}
+    edited = scenario.from_dict(scenario.to_dict(built) | {"event": [double]})
+    assert drawn(edited, "mill") == [20, 40, 40, 40]

@@ -195,3 +195,15 @@ def test_an_older_sweep_is_held_only_to_figures_that_kept_their_rule(shell, figu
     table.drop(columns="checksum").assign(**{figure: 99.0}).to_parquet(path)
     shell("export", "s", expect=status)
     assert (shell.folder / "s/export/runs.parquet").exists() == (status == 0)
+
+
+def test_thinning_changes_no_line_current_of_stepped_sensors(tmp_path):
+    def lines(name, **more):
+        done = run(site(rounds=5000, sensors={"resolution_v": 1, "resolution_a": 0.5}, **more))
+        export(done.folder, tmp_path / name)
+        rows = pd.read_parquet(tmp_path / name / "readings.parquet")
+        return rows[["round", "node", "to", "current_pu"]].dropna()
+
+    both = lines("whole").merge(lines("thinned", disk_budget_gb=1e-4), on=["round", "node", "to"])
+    assert both["round"].nunique() < 4000 and both["round"].max() == 4999
+    assert (both.current_pu_x != both.current_pu_y).mean() < 1e-3

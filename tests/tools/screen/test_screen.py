@@ -200,7 +200,8 @@ def test_three_significant_digits_make_no_ammeter_stuck(tmp_path):
     assert screen(grid, tmp_path / "l.csv").exit_code == 0
 
 
-def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path):
+@pytest.mark.parametrize("another", [-1, 590])
+def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path, another):
     buses = [{"name": name, "rating_kw": 60, "load_kw": 20} for name in "abc"]
     links = [*map(list, ("ab", "bc", "ca"))]
     lines = [{"from": a, "to": b, "ohm": 0.15} for a, b in links]
@@ -212,6 +213,7 @@ def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path):
     rows = pd.read_parquet(readings(grid | {"event": [step]}, tmp_path)[1])
     rows = rows.assign(time_s=rows["round"] // 100)
     kept = rows.query("round % 10 == 0 and not (round == 500 and node == 'i/b')")
+    kept = kept.query(f"not (round == {another} and node == 'i/a')")
     kept.drop(columns="round").to_parquet(tmp_path / "l.parquet", index=False)
     found = screen(grid, tmp_path / "l.parquet")
     assert not found.findings and found.line_samples > 100

@@ -21,6 +21,12 @@ def has_load(bus: Bus) -> bool:
     return bool(bus.load_kw or bus.load_a or bus.load_ohm)
 
 
+def _only_generating(islands: Iterable[Island]) -> dict[str, Bus]:
+    """Those that `settle` marked, and that nobody has given a load since."""
+    marked = ((node, bus) for node, bus in _buses(islands).items() if bus.only_generates)
+    return {n: bus for n, bus in marked if bus.load_kw < 0 and not (bus.load_a or bus.load_ohm)}
+
+
 def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
     """The buses that generate, and start with no load."""
     generating = _driven(all_series, "generation_kw")
@@ -60,7 +66,7 @@ def spare(islands: list[Island], all_series: list[Series], events: list[Event]) 
 
 def leave_out(islands: list[Island], wide: list[tuple[Event, Place]]) -> None:
     """Take the settled buses that only generate from load events for whole islands."""
-    spared = {node for node, bus in _buses(islands).items() if bus.only_generates}
+    spared = _only_generating(islands)
     for event, place in wide:
         if event.scale is not None:
             event.nodes = [node for node in event.nodes if node not in spared]
@@ -135,10 +141,10 @@ def settle(
 
 def unsettle(islands: Iterable[Island], all_series: list[Series]) -> list[Series]:
     """Undo `settle` in these islands and the series, so that a profile means what it did before."""
-    buses = {node: bus for node, bus in _buses(islands).items() if bus.only_generates}
+    buses = _only_generating(islands)
     for bus in buses.values():
-        bus.generation_kw -= min(bus.load_kw, 0.0)
-        bus.load_kw, bus.only_generates = max(bus.load_kw, 0.0), None
+        bus.generation_kw -= bus.load_kw
+        bus.load_kw, bus.only_generates = 0.0, None
     return _negated(all_series, set(buses), "load_kw", "generation_kw")
 
 

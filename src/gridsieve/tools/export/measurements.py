@@ -78,25 +78,32 @@ class _Replay:
             island.converters[at].mppt = None
         self._model = (DynamicModel if island.dynamics else StaticModel)(case.settings, island)
         self._plant = Plant(case.settings, island, self._model)
+        self._in_step = True  # its sensors have drawn their noise as often as the run's
 
     def line_currents(self, chunk: Chunk) -> Array:
         plant, schedule = self._plant, self._model.schedule
         new, size = chunk.new, len(plant.setpoints)
-        buffers = plant.sensed_voltage, plant.sensed_share, plant.line_currents
+        buffers = plant.voltage, plant.sensed_voltage, plant.sensed_share, plant.line_currents
         found = np.full((chunk.stop - chunk.start, sum(map(len, buffers))), np.nan)
         setpoints, followed = np.frombuffer(plant.setpoints), chunk.followed[new]
-        for row in np.flatnonzero(chunk.plant_present[new].all(axis=1)).tolist():
-            setpoints[:] = followed[row]
+        recorded = chunk.plant_present[new].all(axis=1)
+        ran = recorded | chunk.setting.timeline.thinned[chunk.stretch[new]]
+        for row in np.flatnonzero(ran).tolist():
             schedule.advance(chunk.start + row)
-            for at in self._solar:
-                schedule.min_share[at] = schedule.max_share[at] = float(chunk.share[new][row, at])
+            if recorded[row]:
+                setpoints[:] = followed[row]
+                for at in self._solar:
+                    share = float(chunk.share[new][row, at])
+                    schedule.min_share[at] = schedule.max_share[at] = share
             plant.step(chunk.start + row)
             found[row] = np.frombuffer(b"".join(buffers))
-        voltage, share, lines = np.split(found, [size, 2 * size], axis=1)
+        in_step = np.logical_and.accumulate(ran & self._in_step)[:, None]
+        self._in_step = bool(in_step[-1, 0])
+        true, voltage, share, lines = np.split(found, [size, 2 * size, 3 * size], axis=1)
         sheet = chunk.setting.grid.sheet  # a reading at the edge of a step may fall into the next
-        same = np.abs(voltage - chunk.sensed_voltage[new]) <= _SAME_VOLTAGE + sheet.voltage_step
-        same &= (
-            np.abs(share - chunk.sensed_share[new])
-            <= _SAME_VOLTAGE / sheet.droop + sheet.current_step
-        )
+        volts = _SAME_VOLTAGE + in_step * sheet.voltage_step
+        shares = _SAME_VOLTAGE / sheet.droop + in_step * sheet.current_step
+        same = np.abs(true - chunk.bus_voltage[new][:, :size]) <= _SAME_VOLTAGE
+        same &= np.abs(voltage - chunk.sensed_voltage[new]) <= volts
+        same &= np.abs(share - chunk.sensed_share[new]) <= shares
         return np.where(same.all(axis=1, keepdims=True), nearest(lines, STEP), np.nan)

@@ -101,9 +101,10 @@ class Log:
         groups = [(whose, *self._times.in_order(rows)) for whose, rows in self._groups(ends)]
         steps = np.diff(np.unique(np.concatenate([seconds for *_, seconds in groups])))
         tick = float(steps.min()) if len(steps) else 1.0
+        nodes_met: dict[tuple[str, ...], int] = {}
         for whose, ordered, seconds in groups:
-            places = np.array(ordered)
-            instants = seconds + tick * self._within_tick(places, seconds)
+            places, number = np.array(ordered), nodes_met.setdefault((*whose[:1],), len(nodes_met))
+            instants = seconds + tick * self._within_tick(places, seconds, number)
             for at, found in matches.items():
                 self._add(whose or found.whose, at, found, places, instants)
         self._check_volts()
@@ -117,13 +118,16 @@ class Log:
         timed = signals and any(cells[at] for at in times.columns(cells))
         return min(signals + bool(timed), 2) / 2
 
-    def _within_tick(self, rows: Array, seconds: Array) -> Array:
+    def _within_tick(self, rows: Array, seconds: Array, node: int) -> Array:
         """Rows of one time are one instant, unless they give a signal twice. Then they are spread
-        evenly over the clock's tick, and meet only those of a node that has as many."""
+        evenly over the clock's tick, and meet only those of a node that has as many. With fewer
+        than in the ticks beside it, a poll is missing, so they meet no other node's."""
         _, first, time, count = np.unique(seconds, True, True, True)
         given = (np.bincount(time, ~np.isnan(values[rows])) for values in self._logged.values())
         apart = np.any([counts > 1 for counts in given], axis=0)
-        places = np.arange(len(rows)) - first[time] + 1 / np.pi  # which is no fraction of counts
+        short = count < np.maximum(np.roll(count, 1), np.roll(count, -1))
+        phase = (1 + short * (node + 1)) / np.pi % 1  # which is no fraction of counts
+        places = np.arange(len(rows)) - first[time] + phase[time]
         return np.where(apart[time], places / count[time], 0.0)
 
     def _groups(self, ends: list[int]) -> Iterator[tuple[list[str], list[int]]]:
