@@ -5,3 +5,5 @@ The median step was then the burst's, and with dynamics nothing follows from sam
 
 The samples that come after a gap in which the loops settle are now also tested as a slow log of their own.
 The test is `test_a_fast_burst_hides_no_fault_of_a_slow_log`.
+
+Gaps in the setpoint's column hid a fault in the same way, so the rows that have one are tested on their own too: `test_gaps_in_the_setpoint_hide_no_fault_and_make_none`.

@@ -217,3 +217,14 @@ def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path, another):
     kept.drop(columns="round").to_parquet(tmp_path / "l.parquet", index=False)
     found = screen(grid, tmp_path / "l.parquet")
     assert not found.findings and found.line_samples > 100
+
+
+@pytest.mark.parametrize("every", [2, 7, 100])
+def test_gaps_in_the_setpoint_hide_no_fault_and_make_none(tmp_path, every):
+    bias = {"at": 600, "do": "sensor", "nodes": ["i/4"], "sensor": "current", "fault": "bias"}
+    events = [bias | {"size": 0.3}, {"at": 299, "do": "load", "nodes": ["i/0"], "scale": 2}]
+    grid = {"rounds": 2000, "island": [{"name": "i", "controllers": 5, "dynamics": True}]}
+    rows = pd.read_parquet(readings(grid | {"event": events}, tmp_path)[1])
+    rows["setpoint_pu"] = rows["setpoint_pu"].where(rows["round"] % every == 0)
+    rows.drop(columns=rows.filter(like="ripple")).to_parquet(tmp_path / "l.parquet", index=False)
+    assert {one.node for one in screen(grid, tmp_path / "l.parquet").findings} == {"i/4"}

@@ -86,15 +86,15 @@ class _Replay:
         buffers = plant.voltage, plant.sensed_voltage, plant.sensed_share, plant.line_currents
         found = np.full((chunk.stop - chunk.start, sum(map(len, buffers))), np.nan)
         setpoints, followed = np.frombuffer(plant.setpoints), chunk.followed[new]
-        recorded = chunk.plant_present[new].all(axis=1)
+        recorded = np.asarray(chunk.plant_present[new].all(axis=1))
         ran = recorded | chunk.setting.timeline.thinned[chunk.stretch[new]]
         for row in np.flatnonzero(ran).tolist():
             schedule.advance(chunk.start + row)
             if recorded[row]:
                 setpoints[:] = followed[row]
                 for at in self._solar:
-                    share = float(chunk.share[new][row, at])
-                    schedule.min_share[at] = schedule.max_share[at] = share
+                    given = float(chunk.share[new][row, at])
+                    schedule.min_share[at] = schedule.max_share[at] = given
             plant.step(chunk.start + row)
             found[row] = np.frombuffer(b"".join(buffers))
         in_step = np.logical_and.accumulate(ran & self._in_step)[:, None]

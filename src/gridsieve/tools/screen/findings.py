@@ -233,6 +233,9 @@ class _IslandScreen:
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
         columns += self._ripples(site.index)
         unsound = self._unsound_among(site, known, columns)
+        if site.grid.dynamic and 1 < len(lined := known[~lineless[known]]) < len(known):
+            # The test of a transient starts anew after each sample without a setpoint.
+            unsound = np.union1d(unsound, self._unsound_among(site, lined, columns))
         sparse = known[1:][np.diff(self._seconds[known]) > _settling_s(site)]
         if 1 < len(sparse) <= len(known) / 2:  # the usual step is that of a burst
             unsound = np.union1d(unsound, self._unsound_among(site, sparse, columns))
