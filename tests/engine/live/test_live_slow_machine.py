@@ -177,3 +177,34 @@ def test_an_event_that_will_not_happen_is_neither_told_nor_listed(start, write, 
     assert scenarios.read_resolved(run.out / "scenario.toml").events == [load.event]
     assert load.number == 0
     assert "trip" not in run.text + (tmp_path / "feed.jsonl").read_text()
+
+
+# A restarted controller's store opens only in round 150. Meanwhile it may be stopped for a moment.
+SLOW_STORE = """
+import os, subprocess, time
+from gridsieve.engine.live.processes import controller_worker
+
+def timer(clock, *more, timer=controller_worker.SyncTimer):
+    if restarts:
+        subprocess.run({!r}, shell=True)
+        while clock.position() < 150:
+            time.sleep(0.01)
+    return timer(clock, *more)
+
+restarts, made = [], controller_worker.Restarting
+controller_worker.Restarting = lambda *words: restarts.append(words) or made(*words)
+controller_worker.SyncTimer = timer
+"""
+
+
+@pytest.mark.parametrize("by", ["a signal", "an event"])
+def test_a_pause_does_not_make_time_wait_for_a_store_to_open(start, write, patched, by):
+    events = [{"at": 20, "until": 30, "do": "crash", "nodes": [A]}]
+    signals = "kill -STOP $PPID; sleep 0.3; kill -CONT $PPID"
+    if by == "an event":
+        events, signals = [*events, {"at": 50, "until": 60, "do": "pause", "nodes": [A]}], ":"
+    write(scenario(200, *events))
+    run = start("out", env=patched(SLOW_STORE.format(signals)))
+    run.ends(0)
+    assert run.manifest["slow_code"] == []
+    assert min(run.rounds_of(A) - set(range(30))) >= 149

@@ -24,6 +24,7 @@ from gridsieve.engine.live.processes.status import (
     DONE,
     ENDED,
     EXPECTED,
+    OPENING,
     PAUSED,
     PID,
     SKIPPING,
@@ -225,6 +226,8 @@ class ForkServer:
 
     def _expect(self, worker: int, running: bool) -> None:
         """Tell its plant process whether a controller that lags is one to wait for."""
+        if running and self._pages.get(worker, OPENING) == self._pids[worker]:
+            return  # time waits for no disk
         if worker in self._controllers:
             self._pages.set(worker, EXPECTED, self._round(worker) if running else math.inf)
 
@@ -276,6 +279,7 @@ class ForkServer:
         self._tell_step(worker, queue.popleft(), first)
         self._pids[worker] = self._spares.pop(worker).pid
         self._pages.set(worker, PID, float(spare.pid))
+        self._pages.set(worker, OPENING, float(spare.pid))
         os.eventfd_write(spare.gate, 1)
         os.close(spare.gate)
         return True

@@ -20,7 +20,8 @@ SETPOINT: Final = 0  # for the converter; NaN commands nothing
 DONE: Final = 1  # its last round, plus one
 STAGE: Final = 2
 MEAN_COST: Final = 3  # CPU seconds in a round of the warm-up
-CALM_COST: Final = 4  # the same for one of its lighter rounds
+OPENING: Final = 3  # later, a restarted process's id until it has set ``EXPECTED`` itself
+CALM_COST: Final = 4  # CPU seconds in one of the warm-up's lighter rounds
 SPARE: Final = 4  # later, the round of the restart for which a process stands ready
 BEHIND: Final = 5  # the most rounds by which it was late, since the monitor took the cell
 # Of a controller. What changes in every round shares one cache line.
