@@ -5,8 +5,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 ## Open, wholly or in part
 
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
+- [With dynamics, a converter at a limit steered by a broken sensor](a-converter-at-a-limit-steered-by-a-broken-sensor.md)
 - [A crash, a pause, a host's failure or the end hid a live policy's hang](a-crash-hides-a-hung-policy.md)
 - [A real cut that spared the heartbeats broke `agreement`](a-cut-that-spared-the-heartbeats-broke-agreement.md)
+- [One liar that claims a full disk and a high voltage holds the mean off](a-false-full-disk-holds-the-mean-off.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
@@ -15,6 +17,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
+- [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
+- [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
 - [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
 - [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
@@ -26,9 +30,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A stall of up to 10 rounds made healthy nodes hold](a-short-stall-used-up-the-grace.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
+- [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
 - [A sensor fault that swung was never due](a-swinging-sensor-fault-was-never-due.md)
+- [On a stiff converter, a noisy ammeter is marked late](a-voltmeters-noise-explains-a-noisy-ammeter.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
@@ -37,6 +43,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
 - [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
+- [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
 - [`gather` sealed an altered store as sound if the manifest was damaged too](gather-sealed-an-altered-store-beside-a-damaged-manifest.md)
@@ -46,6 +53,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Safe ends outlast the repair of a broken majority](safe-ends-outlast-a-repair.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
+- [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
@@ -56,8 +64,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
 - [A battery excused the controller that cycled it](a-battery-excused-the-controller-that-cycled-it.md)
 - [A gate's upper bound on `violations` or `excused` could not fail](a-bound-on-a-short-list-could-not-fail.md)
+- [A sweep called a brief attack undetected, though every neighbor isolated it](a-brief-attack-was-undetected-though-isolated.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
+- [A budget thinned rows that no judge had seen, and a broken run was held](a-budget-thinned-rows-that-no-judge-had-seen.md)
+- [A host with a budget could not rejoin on its own disk](a-budgeted-host-could-not-rejoin-on-its-own-disk.md)
 - [A run with a budget could not be gathered into a new folder](a-budgeted-run-could-not-be-gathered-elsewhere.md)
+- [A fast burst hid a fault of a slow log](a-burst-hid-a-fault-of-a-slow-log.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
 - [A cache under `@classmethod` missed a live run](a-cache-under-classmethod-missed-a-live-run.md)
 - [Settings behind `functools.lru_cache` never reached a live run](a-cached-functions-results-missed-a-live-run.md)
@@ -66,10 +78,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
 - [After `%cd`, a class that used the user's own module could not run live](a-class-lost-its-module-after-chdir.md)
 - [From Python, a folder with a colon in its name was damaged](a-colon-in-a-folders-name-was-damage.md)
+- [A crash hid the CPU of a program below a script](a-crash-hid-a-wrapped-programs-cpu.md)
 - [A crash or a pause hid a live program's hang](a-crash-hides-a-hung-program.md)
 - [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
 - [An injected `cut` was held against a node that a dying host still talked to](a-cut-counts-while-a-dying-host-lacks-it.md)
 - [A host that was cut off announced an isolation, and took it along](a-cut-off-host-announced-what-it-could-lose.md)
+- [A cut-off host carried a lagging cell far past its stop](a-cut-off-host-carried-a-lagging-cell-past-its-stop.md)
+- [`inject` confirmed a cut that a neighbor's host never carried out](a-cut-was-confirmed-without-the-neighbors-hosts.md)
 - [On a damaged folder, `report` and `gather` overwrote what could not be made again](a-damaged-folder-lost-its-last-good-report.md)
 - [A host could not rejoin if its `part.json` or `run.json` was damaged](a-damaged-part-json-bars-the-rejoin.md)
 - [A Dask sweep died of a policy that no island used](a-dask-sweep-died-of-an-unused-policy.md)
@@ -90,12 +105,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
 - [A flipped digit in `part.json` barred a rejoin](a-flipped-digit-in-part-json-barred-the-rejoin.md)
 - [A rig with `float32` setpoints was blamed for gridsieve's own rounding](a-float-rig-was-blamed-for-our-rounding.md)
+- [A folder of format 1 hid a lost file](a-folder-of-format-1-hid-a-lost-file.md)
 - [No run was possible where folders cannot be synced](a-folder-that-cannot-be-synced-was-refused.md)
 - [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
+- [A detector could trust a forger in every other round](a-forger-could-be-trusted-every-other-round.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
 - [A forgery that worked was never due](a-forgery-that-worked-was-never-due.md)
 - [A forked child that exited removed its parent's unnamed runs](a-forked-child-removed-its-parents-runs.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
+- [A gap passed for a program's trust in a broken sensor](a-gap-passed-for-a-programs-trust.md)
 - [A gate on lateness passed on the virtual engine](a-gate-on-lateness-passed-without-a-clock.md)
 - [A gate passed though its crash never lost the disk](a-gate-passed-though-a-crash-never-lost-its-disk.md)
 - [A gate passed although its rig was gone from before its last event to the end](a-gate-passed-though-its-rig-was-gone.md)
@@ -112,9 +130,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A hole in a log in which no round passed hid the rest of the run](a-hole-in-which-no-round-passed-gave-held.md)
 - [A host at another's old address answered for it](a-host-answered-for-another-at-its-old-address.md)
 - [A host that failed while a node restarted on a slow disk left the run inconclusive](a-host-that-failed-during-a-slow-restart-left-the-run-inconclusive.md)
+- [A host that gave up announced an isolation that no verdict had](a-host-that-gave-up-announced-what-no-verdict-had.md)
+- [A killed open-ended run gave 0 if a host had once left it](a-host-that-left-passed-for-a-stop.md)
 - [A host that was replaced at a new address was never told](a-host-that-was-replaced-at-a-new-address-was-never-told.md)
 - [A host that rejoined after its last round took no `stop`](a-host-without-rounds-took-no-orders.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
+- [A judge missed the last segments of a file that it had thinned](a-judge-missed-segments-of-a-file-that-it-thinned.md)
 - [A judge that was stopped after its first answer held up the verdict for good](a-judge-stopped-late-held-up-the-verdict.md)
 - [A mark that was kept escaped `stale`](a-kept-mark-escaped-stale.md)
 - [Once the judge was killed, nothing was thinned and `--fail-fast` was off](a-killed-judge-left-the-budget-unwatched.md)
@@ -127,11 +148,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)
 - [A node held through an overload while a liar kept its only healthy neighbor joining](a-liar-keeps-a-node-holding.md)
 - [A lie was not judged if it came before the neighbor's host had heard of the hijack](a-lie-before-its-hijack-was-heard-of.md)
+- [Perfect firmware broke `caught` for lies that it was never shown](a-lie-that-was-never-shown-was-due.md)
+- [A live crash let a program shut down in order](a-live-crash-let-a-program-shut-down-in-order.md)
 - [A live node dropped a brief lie unread](a-live-node-drops-a-lie-unread.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [A live run needed what some containers lack](a-live-run-needed-what-containers-lack.md)
+- [A stated power that was a resistor made a swing a stir](a-load-of-another-kind-made-a-swing-a-stir.md)
 - [An event that host 0 confirmed all alone was lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
 - [After a long crash, one figure depended on where the judge's chunks began](a-long-crash-forgot-the-last-commit.md)
 - [A host that was lost for good passed its islands as tested](a-lost-host-passed-an-untested-island.md)
@@ -149,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
 - [A part that ssh started read a plug-in's data in the home folder](a-part-under-ssh-read-data-in-the-home-folder.md)
+- [A pause while a node opened its store was called slow code, and a hang](a-pause-made-time-wait-for-a-store-to-open.md)
 - [A healthy meter that woke from a pause called itself `faulty` at once](a-paused-meter-blamed-itself-on-waking.md)
 - [A plant that changed its folder lost the run](a-plant-that-changed-its-folder-lost-the-run.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
@@ -156,10 +181,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A file that a plug-in had opened at import was closed in a live run](a-plug-ins-open-file-was-closed-in-a-live-run.md)
 - [`pv_battery` no longer found `PV+Battery`](a-plus-between-words-hid-a-heading.md)
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
+- [A profile that was added after `expand` erased a bus's generation](a-profile-erased-an-expanded-buss-generation.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
 - [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
 - [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)
 - [A program on Dask ran in the worker's folder](a-program-on-dask-ran-in-another-folder.md)
+- [A program that closed its output had no time to exit](a-program-that-closed-its-output-had-no-time-to-exit.md)
 - [A screening program was judged by news that it never got](a-program-was-judged-by-news-that-it-never-got.md)
 - [A program lost its buffered log and coverage data at a run's end](a-program-was-killed-outright-at-a-runs-end.md)
 - [A program's wrong answer passed if its node had ended](a-programs-last-wrong-answer-passed.md)
@@ -171,6 +198,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
 - [A host that rejoined skipped its islands' attack](a-rejoin-skipped-the-attack.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
+- [A relay that its own load opened again broke `agreement`](a-relays-own-load-was-blamed-on-the-controllers.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A sensor that was mended during a long transient left its node `faulty` for good](a-repair-in-a-transient-left-a-node-faulty.md)
 - [A sensor that was mended out of reach broke `stale`](a-repair-out-of-reach-broke-stale.md)
@@ -218,18 +246,25 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A small table, a device or a pipe took all memory or time](a-small-table-took-all-memory.md)
 - [A long spike proved no silence](a-spike-proved-no-silence.md)
 - [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
+- [A spread run filled the disk that it was admitted to](a-spread-run-filled-the-disk-that-it-was-admitted-to.md)
+- [A spread run passed its budget in silence](a-spread-run-passed-its-budget-in-silence.md)
 - [With a stalled reader of the feed, only SIGKILL ended the command](a-stalled-feed-outlasted-every-signal.md)
+- [A gate on settling passed firmware that never steered](a-step-that-never-settled-passed-a-gate.md)
 - [A stop in the round of an injection made other hosts count as lost](a-stop-beside-an-event-made-hosts-lost.md)
+- [A stop excused a frozen plant, and a run was held for events that never ran](a-stop-excused-a-frozen-plant.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
 - [A stop took back rounds that had run, and a broken run was `held`](a-stop-took-back-rounds-that-had-run.md)
 - [A crash or a pause could take the round before it](a-stop-took-the-round-before-it.md)
 - [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
+- [A restart's process that was stopped beforehand halted time](a-stopped-spare-halted-time.md)
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
+- [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
 - [`export` of a stranger's sweep wrote and read outside its folder](a-strangers-sweep-wrote-outside-its-folder.md)
 - [A study's volts and kWh were not what the manual defines](a-studys-figures-were-not-as-defined.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep gave up after 2 minutes without a Dask worker](a-sweep-gave-up-on-queued-workers.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
+- [A sweep lost a plug-in's random seed](a-sweep-lost-a-plug-ins-random-seed.md)
 - [A sweep mixed two versions of a module in a far folder](a-sweep-missed-a-module-in-a-far-folder.md)
 - [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep needed `flock`, and any pool of workers needed `/dev/shm`](a-sweep-needed-locks-and-dev-shm.md)
@@ -237,6 +272,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` of a sweep took other runs for the sweep's](a-sweeps-export-took-other-runs.md)
 - [A sweep's worker kept what it had loaded for another run](a-sweeps-worker-kept-what-another-run-loaded.md)
 - [A fast swing that beats with the rounds marks healthy converters `faulty`](a-swing-that-beats-with-the-rounds-marks-healthy-converters.md)
+- [A swing that touched a constant limit counted as a stir](a-swing-that-touched-a-limit-was-a-stir.md)
 - [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
 - [A table that contradicted its keys was read in silence](a-table-contradicts-its-keys-in-silence.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
@@ -256,6 +292,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
+- [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
 - [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
 - [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
 - [One island's FMU ran another island's model](an-fmu-ran-another-islands-model.md)
@@ -263,6 +300,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An FMU was never terminated, and was called after a fatal status](an-fmu-was-never-terminated.md)
 - [An FMU was refused for units that it did not list](an-fmu-was-refused-for-units-that-it-did-not-list.md)
 - [An FMU with a state of over 1 MiB could not run live](an-fmu-with-a-large-state-could-not-run-live.md)
+- [An FMU's input was driven past its max, and the gate passed](an-fmus-input-was-driven-past-its-max.md)
+- [An injected crash could pass the limit on processes](an-injected-crash-passed-the-process-limit.md)
 - [An injected delay left the running judge's spikes out of date](an-injected-delay-left-the-spikes-stale.md)
 - [An injected `load` event switched off a bus's generation profile](an-injected-load-erased-generation.md)
 - [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
@@ -270,6 +309,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A `load` event for a whole island scaled `generation_kw`](an-islands-load-event-scaled-generation.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
 - [An open-ended run "stopped after 689 of 4001 rounds"](an-open-ended-run-cited-a-length.md)
+- [A sweep's `overload_a` could miss the greatest overload](an-overload-was-read-from-a-cut-list.md)
 - [A replacement was not followed if its name was an ssh alias](an-ssh-alias-was-looked-up-only-once.md)
 - [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
 - [Another converter's steps biased an asked share, which broke `range`](another-converters-steps-biased-an-asked-share.md)
@@ -285,7 +325,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Brief cuts hid a detector that trusted a broken sensor again](brief-cuts-hid-a-trusted-broken-sensor.md)
 - [`build(tables, base)` raised a `TypeError`](build-refused-a-positional-base.md)
 - [Bursts gave any detector a delay of 0](bursts-gave-a-detection-delay-of-0.md)
+- [An attack in bursts hid a slow isolation](bursts-hid-a-slow-isolation.md)
 - [Bursts of slander filled an honest node's store, and ended the run](bursts-of-slander-filled-the-store.md)
+- [A detector that caught a man in the middle broke `stale`](catching-a-man-in-the-middle-broke-stale.md)
 - [`caught` depended on the judge's chunks again](caught-breaks-at-a-chunk-seam-again.md)
 - [`caught` was called `broken` at the seam between the judge's chunks](caught-breaks-at-chunk-seam.md)
 - [`check` gave an all-clear to an island in which no node could use any other](check-clears-a-broken-graph.md)
@@ -347,6 +389,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A degraded node moved its setpoint when its first commit landed](degraded-node-jumps-at-first-commit.md)
 - [Driven converters parted the true shares, or kept a bus outside its limits](driven-converters-part-the-shares.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
+- [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
 - [Empty or full batteries were laid to the controllers](empty-batteries-were-laid-to-the-controllers.md)
@@ -374,8 +417,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` labelled a measured partition `normal`](export-labelled-a-measured-cut-normal.md)
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
 - [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
+- [`export` left out thinned rounds in silence](export-left-out-thinned-rounds-in-silence.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
+- [`--fail-fast` never ended the run of the survivor of two hosts](fail-fast-waited-for-a-backup.md)
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
 - [An honest site with PV on long lines did not share its load](far-bus-parts-the-shares.md)
 - [A far load got less help than the last release gave it](far-load-is-left-under-its-limit.md)
@@ -436,6 +481,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [One bad bit in host 0's log left the run inconclusive, though a guest had the copy](host-0-did-not-fetch-its-bad-segment-again.md)
+- [Host 0 told of a break from after a stop, and then said `held`](host-0-told-news-from-after-a-stop.md)
+- [Hosts gave up on one whose start was still getting further](hosts-gave-up-on-a-slow-start.md)
 - [Hosts ran different builds of a program](hosts-ran-different-builds-of-a-program.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
@@ -492,13 +539,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The live page said "Live" of a dead run, and "ended" of a running one](live-page-says-live-of-a-dead-run.md)
 - [The live page sent a hijack again on Enter, and crashed a node for too short a time](live-page-sends-what-was-not-asked.md)
 - [The live page offered its buttons before the run had started](live-page-took-clicks-before-the-run-began.md)
+- [Lives that were too short to join added up, and broke `caught`](lives-too-short-to-join-broke-caught.md)
 - [A `load` event still erased a generation profile if the bus had a `load_factor`](load-event-erases-generation-beside-a-factor.md)
 - [A `load_factor` for `all` scaled a generation profile](load-factor-for-all-scales-a-generation-profile.md)
 - [A load step on resistors made full converters give more than their limit, often for good](load-step-on-resistors-latches-an-overdraw.md)
 - [A host that had lost its disk fetched its log back from only one backup](log-is-fetched-back-from-one-backup-only.md)
 - [The only healthy converter had to hold, and was blamed for the mean voltage](lone-healthy-node-is-not-excused-as-must-hold.md)
 - [A list in `columns` was refused for a table with a row for each time and meter](long-table-list-refused.md)
+- [Losses in a run's last rounds were not measured](losses-in-a-runs-last-rounds-were-not-measured.md)
 - [One missed heartbeat elsewhere hid 16 s of a lost log](lost-log-goes-unseen-beside-a-missed-beat.md)
+- [A few lost long datagrams counted as one long cut](lost-long-datagrams-joined-into-one-long-cut.md)
 - [A log with a hole made a sound restart `broken`](lost-rows-make-a-restart-broken.md)
 - [A low `ulimit -v` made a run hang or crash](low-shell-limits-hang-or-crash.md)
 - [A stranger's manifest made `verify` read any file, or never end](manifest-makes-commands-read-any-file.md)
@@ -618,6 +668,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [With the same `--timeout` on every host, a host's log was never collected](same-timeout-on-all-hosts-gives-a-false-all-clear.md)
 - [`gather --island` and a second `verify --outside` dropped saved faults](saved-outside-faults-were-dropped.md)
 - [`scaling` left a resistive load as it was](scaling-skips-load-ohm.md)
+- [`screen` accused an autoranging meter](screen-accused-an-autoranging-meter.md)
 - [`screen` accused ideal sensors in a run's own export](screen-accused-ideal-sensors.md)
 - [`screen` took gaps and marks for readings](screen-read-gaps-as-readings.md)
 - [`screen` cut names short, and refused plain headings](screen-split-headings-blindly.md)
@@ -642,6 +693,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A scheduled loss of a disk just before its host died gave a false `broken` for `durable`](short-wipe-in-a-hosts-last-moments-is-called-broken.md)
 - [The test of a closed terminal hung under `nohup`](sighup-test-hangs-under-nohup.md)
 - [A crash, kill or stop of a controller whose disk hung made the run inconclusive](signals-on-a-hung-disk-are-inconclusive.md)
+- [SIGTERM to the whole job killed an FMU, which was then blamed](sigterm-to-the-job-killed-an-fmu.md)
 - [A few skipped rounds hid a slow sync, and `caught` was falsely broken](skipped-rounds-hid-a-slow-sync.md)
 - [Slander kept a wiped node from getting its isolation back in time](slander-delayed-a-wiped-nodes-isolation.md)
 - [Slow code in a thread or a child passed for real time](slow-code-hid-in-the-background.md)
@@ -666,6 +718,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [While its terminal took no output, a live run logged nothing](stalled-terminal-stops-the-log.md)
 - [`stealth` crashed a detector, or hardly lied to it](stealth-tries-its-lies-in-an-impossible-grid.md)
 - [With `step_s`, a row of gaps moved all later loads earlier](step-rows-gap-shifts.md)
+- [`stop` did not reach a run that had begun before an upgrade](stop-did-not-reach-a-run-from-before-an-upgrade.md)
 - [A `stop` in the round of an `inject` dropped the confirmed event](stop-drops-a-confirmed-event.md)
 - [With `--data`, `stop DIR` on a guest said that no run was going on](stop-on-a-guest-fails-with-data.md)
 - [A `stop` while a host was frozen listed the sound hosts as lost](stop-while-a-host-is-frozen.md)
@@ -694,6 +747,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The `gather` that a run on several hosts advised was refused](the-advised-gather-for-several-hosts-was-refused.md)
 - [The advised `ulimit -u` left out the processes for restarts](the-advised-process-limit-left-out-spares.md)
 - [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
+- [The `cooperative` baseline collapsed with no attack at a round of 25 ms](the-cooperative-baseline-collapsed-at-a-longer-round.md)
 - [The CPU figure left out a program's CPU, so a gate on it passed any firmware](the-cpu-figure-left-out-programs.md)
 - [The feed dropped a second fault of one kind, node and round](the-feed-dropped-a-second-fault-of-a-kind.md)
 - [After a rejoin, the feed told of planned faults that never began](the-feed-told-of-faults-that-never-began.md)
@@ -702,9 +756,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
 - [The live page announced a hijack again, and a report hid the attacked island](the-live-page-announced-a-hijack-again.md)
 - [The live page did not count a hijacked node that nobody hears as silent](the-live-page-did-not-count-a-cut-liar-as-silent.md)
+- [The live page hid trouble](the-live-page-hid-trouble.md)
 - [The live page lifted an isolation that no neighbor had](the-live-page-lifted-what-nobody-had.md)
+- [The live page missed a dead host, and took living ones for silent](the-live-page-misjudged-which-hosts-send.md)
 - [`message.reference` followed a broken sensor](the-reference-followed-a-broken-sensor.md)
 - [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
+- [The report led with the mildest incident, and labelled events that were over](the-report-led-with-the-mildest-incident.md)
 - [The running judge read rounds that it no longer had](the-running-judge-read-rounds-that-it-lacked.md)
 - [On busy cores the judge starved, and `--fail-fast` came late](the-running-judge-starved-on-busy-cores.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
@@ -715,10 +772,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Time did not wait for restarts, so a periodic crash got no verdict](time-did-not-wait-for-restarts.md)
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
+- [After Ctrl-C and a rejoin, time never waited for that host again](time-never-waited-again-for-a-host-that-had-left.md)
 - [`--timeout` did not stop a slow or hung program on the virtual engine](timeout-ignores-hung-program.md)
 - [Times without a year lost their weekdays and their summer time](times-without-a-year-lost-days-and-summer-time.md)
 - [With `step_s`, a title above a header of numbered buses was refused, and no key settled it](title-above-a-numbered-bus-is-refused.md)
 - [Too many bursts were refused only after a minute](too-many-bursts-were-refused-late.md)
+- [Too many plug-in files were loaded by each controller](too-many-files-were-loaded-by-each-controller.md)
 - [`study`, `compare` and the charts ignored peaks, and `compare` counted a cut list](tools-ignored-peaks.md)
 - [Two live tests passed by a hair, and could fail on a fast and quiet machine](two-live-tests-passed-by-a-hair.md)
 - [Two plug-ins of one run got one another's helper](two-plug-ins-shared-a-helpers-name.md)
