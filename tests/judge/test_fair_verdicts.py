@@ -183,3 +183,16 @@ def test_a_detector_may_keep_his_link_left_out(tmp_path):
     run = calm(tmp_path / "run", tap, control={"policy": "trust"})
     assert len(run.read("verdicts").query("subject == 'i/2' and verdict == 'suspect'"))
     assert run.judge().promises["stale"] == "held"
+
+
+class Rash(Credulous):
+    mark, rounds = "hijacked", range(220, 221)
+
+
+def test_a_false_isolation_that_is_reloaded_is_no_new_alarm(tmp_path):
+    restarts = event(240, "crash", "i/1", period=40, duty=0.25)
+    run = calm(tmp_path / "run", restarts, control={"policy": Rash})
+    verdict = run.judge()
+    assert (verdict.false_isolations, verdict.false_alarms) == (4, 4)
+    (case,) = Archive(run.path).cases([])
+    assert streamed(case, 1) == judge_island(case)

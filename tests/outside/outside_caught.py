@@ -4,7 +4,17 @@ from collections.abc import Iterator
 
 import numpy as np
 import pyarrow.compute as pc
-from outside_folder import FAULTY, HIJACKED, SETTLE, SUSPECT, TRUSTED, Island, lately, spans
+from outside_folder import (
+    FAULTY,
+    HIJACKED,
+    JOINING,
+    SETTLE,
+    SUSPECT,
+    TRUSTED,
+    Island,
+    lately,
+    spans,
+)
 from outside_grid import window
 from outside_masks import FAR, first, tries
 from scipy.sparse.csgraph import shortest_path
@@ -46,10 +56,14 @@ def delivered(isle: Island, hijack: dict, i: int) -> tuple[np.ndarray, np.ndarra
 
 
 def hears(isle: Island, i: int, j: int) -> np.ndarray:
-    """The same as `binds`, but after a gap a message has to get through first."""
-    connects, rounds = isle.connects[:, i, j], np.arange(isle.rounds)
+    """The same as `binds`, but after a gap a message has to get through first.
+
+    A node that joins says nothing, and judges nobody.
+    """
+    joined = isle.status != JOINING
+    connects, rounds = isle.connects[:, i, j] & joined[:, j], np.arange(isle.rounds)
     gap = np.maximum.accumulate(np.where(connects, -1, rounds))
-    return binds(isle, i, j) & (rounds - gap > isle.flight[:, j, i].clip(max=10))
+    return binds(isle, i, j) & joined[:, i] & (rounds - gap > isle.flight[:, j, i].clip(max=10))
 
 
 def arrivals(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> Iterator[tuple[int, int]]:

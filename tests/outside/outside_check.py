@@ -75,8 +75,15 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
     figures["late"].append(isle.tables["rounds"]["late_ms"].to_numpy().astype(np.float32))
     figures["false"] += {(row["observer"], row["subject"]) for row in false_isolations(isle)}
     settled, tapped = ~lately(~isle.healthy, SETTLE + 60), lately(isle.tapped, SETTLE)
-    for row in isle.verdicts:
+    isolated, last_said = set(), {}
+    for row in sorted(isle.verdicts, key=lambda row: row["round"]):
         r, i, j = row["round"], row["i"], row["j"]
+        before, last_said[i, j] = last_said.get((i, j), 0), r
+        if row["verdict"] == "hijacked" and isle.honest[r, [i, j]].all():
+            if (i, j) in isolated and not isle.running[before:r, i].all():
+                figures["alarms"].append(False)  # it may only have reloaded that
+                continue
+            isolated.add((i, j))
         if row["verdict"] not in ("trusted", "stale") and isle.healthy[r, [i, j]].all():
             figures["alarms"].append(
                 settled[r, j]

@@ -61,13 +61,21 @@ class Stale(Check):
                 name = self.names[subject]
                 words = f"it marked {name}, which is honest, hijacked"
                 healthy = chunk.healthy[round - chunk.first]
-                self.false_alarms += bool(healthy[observer] and healthy[subject])
+                is_new = not self._is_reloaded(chunk, round, observer, subject)
+                self.false_alarms += bool(is_new and healthy[observer] and healthy[subject])
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
             self.ledger.fail(
                 _FALSE_ISOLATION, round, self.names[observer], words, name, definite=True
             )
+
+    def _is_reloaded(self, chunk: Chunk, round: int, observer: int, subject: int) -> bool:
+        """Whether a false isolation that has been counted is a new life's first word on a node."""
+        if (observer, subject) not in self.falsely_isolated:
+            return False
+        row, edge = round - chunk.first, self.graph.edge[observer, subject]
+        return bool(chunk.restarted[row, observer] or chunk.unsaid[row - 1, edge])
 
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
