@@ -9,4 +9,4 @@ My first version had no least length, and called a run inconclusive that was sto
 
 What still gives 0, with a note: a hijack of a node whose host is lost while its island runs on elsewhere, and one that falls wholly into an outage, if the host returns and another hijack lied. A gate fails for both.
 
-The tests are in `test_judge_lost_islands.py`.
+The tests are in `test_judge_lost_islands.py`, with an expected failure for the first of those.

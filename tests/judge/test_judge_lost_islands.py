@@ -62,6 +62,16 @@ def test_an_outage_must_leave_a_run_some_hijack(tmp_path, others, status):
     assert lose(run, "i", 290, 360).exit_code == status
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole island's loss counts")
+def test_so_must_the_loss_of_the_one_node_that_was_to_lie(tmp_path):
+    run = calm(tmp_path / "run", event(290, "crash", "i/0"))
+    run.forget(0)
+    run.measure("lost", 290, None, "i/0")
+    run.add_event(300, "hijack", "i/0", **LIE)
+    run.drop("events", "round == 300")
+    assert run.judge().exit_code == 3
+
+
 def test_a_promise_that_broke_on_another_island_stays_broken(tmp_path):
     islands = [island("i"), island("weak") | {"policy": "average"}]
     plan = {"rounds": 460, "island": islands, "event": [event(50, "hijack", "weak/0", **LIE)]}

@@ -11,6 +11,7 @@ from outside_store import isolations_in, setpoint_in
 
 def durable(isle: Island) -> Iterator[str]:
     setpoint, committed = isle.column["setpoint"], isle.column["committed"]
+    wrote = moved(np.where(isle.ran, np.nan_to_num(committed), np.nan))  # the first time too
     for row in isle.verdicts:
         if row["verdict"] == "hijacked" and isle.honest[row["round"], row["i"]]:
             synced = row["synced_round"]
@@ -18,13 +19,13 @@ def durable(isle: Island) -> Iterator[str]:
                 yield f"isolated before the sync: {row}"
     excused = ~isle.running | ~isle.commits | (setpoint == committed)
     moves = moved(np.rint(setpoint / STEP))  # one that stands still may be exact or rounded
-    fresh = lately(moved(committed) | excused, 100)
+    fresh = lately(wrote | excused, 100)
     fresh[:100] = True
-    ran, anew = isle.ran.cumsum(axis=0), moved(committed) | excused | (isle.sync > 50)
+    ran, anew = isle.ran.cumsum(axis=0), wrote | excused | (isle.sync > 50)
     fresh |= ~moves & (ran - np.maximum.accumulate(ran * anew) <= 100)
     fresh |= ~lately(moves, 100) & lately(~isle.prompt, 100)
     yield from first(isle, isle.honest & isle.ran & ~fresh, "100 rounds without a commit")
-    saved = lately(moved(committed) | (setpoint == committed) | ~isle.running | ~isle.honest, 100)
+    saved = lately(wrote | (setpoint == committed) | ~isle.running | ~isle.honest, 100)
     adrift = moves & ~saved & (count_lately(moves, 100) > 100)
     yield from first(isle, adrift, "it moves though it cannot commit")
     yield from stirs(isle, isle.honest & (isle.status == JOINING), "a joining")

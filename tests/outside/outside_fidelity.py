@@ -44,19 +44,28 @@ def circuit(isle: Island) -> Iterator[str]:
     grid, share = isle.grid, isle.column["share"]
     gap = abs(share @ grid.rating - grid.drawn(isle.voltage).sum(axis=1)) / grid.rating.sum()
     usual = ((isle.voltage > 0.7) & (isle.voltage < 1.3)).all(axis=1)
-    steady = not grid.spec.get("dynamics")  # else capacitors and loops have their say
-    yield from first(isle, steady & usual & (gap > 2 * STEP), "the currents do not add up", gap)
-    beyond = (np.maximum(grid.floor - share, share - grid.ceiling) - grid.trails) * ~grid.tracks
+    steady, unsettled = np.ones(isle.rounds, bool), 0.0
+    if grid.spec.get("dynamics"):  # capacitors and loops have their say, unless all but at rest
+        unsettled, state = 0.01, window(np.c_[share, isle.voltage / grid.sheet["droop"].min()], 100)
+        steady = ((state.max() - state.min()) < unsettled).all(axis=1).to_numpy()
+        steady = steady & (np.arange(isle.rounds) > 100)
+    yield from first(
+        isle, steady & usual & (gap > 2 * STEP + unsettled), "the currents do not add up", gap
+    )
+    beyond = np.maximum(grid.floor - share, share - grid.ceiling) - grid.trails
+    beyond = np.where(grid.tracks, share * isle.column["voltage"] - grid.ceiling - STEP, beyond)
     yield from first(isle, beyond > STEP, "a converter is beyond its own limit", beyond)
     droop, sheet = grid.sheet["droop"], grid.sheet
     settles = max(20, int(12 * sheet["lag_ms"].max() / isle.scenario["round_ms"]))
     followed = window(np.clip(isle.column["followed"], 0, 2), settles)
     reference = isle.column["voltage"] + droop * share
     off = np.maximum(followed.min() - reference, reference - followed.max()).to_numpy()
-    off = off - droop * sheet["droop_error"] * abs(share)
+    off = off - droop * sheet["droop_error"] * abs(share) - droop * unsettled
     limited = np.any(grid.at_limit(share), axis=0)
     known = ~lately(np.isnan(share), settles)
-    yield from first(isle, steady & known & ~limited & (off > 1e-4), "off the droop line", off)
+    yield from first(
+        isle, steady[:, None] & known & ~limited & (off > 1e-4), "off the droop line", off
+    )
     asked = ~np.isnan(isle.column["asked_share"]) & isle.honest & isle.running & known
     yield from first(isle, asked & ~lately(limited, 20), "asked_share away from a limit")
 

@@ -246,8 +246,12 @@ def stale(isle: Island) -> Iterator[str]:
         yield f"an honest node is hijacked: {row}"
     clean = ~lately(~isle.healthy.all(axis=1), SETTLE) & ~lately(~isle.sound.all(axis=1), 260)
     clean &= (isle.grid.stir <= 0.01) & (np.arange(isle.rounds) >= SETTLE)
-    if isle.scenario["control"]["policy"] != "screened":  # which drops what was changed
-        clean &= ~lately(isle.tapped.any(axis=(1, 2)), SETTLE)
+    changed = isle.tapped.transpose(0, 2, 1)
+    believed = ~lately(~changed, 20)
+    for name in ("est_voltage", "est_share"):
+        believed |= abs(isle.column[name][:, :, None] - isle.column[name][:, None]) > 0.005
+    believed &= lately(changed, 10) & (isle.holds == TRUSTED)
+    clean &= ~lately(believed.any(axis=(1, 2)), SETTLE)
     innocent, heard = ~lately(~isle.healthy, SETTLE), lately(isle.audible, 10)
     passes = isle.connects | isle.tapped.transpose(0, 2, 1)  # a tap delays nothing on the way back
     rough = lately(~(passes & (isle.loss == 0) & (isle.flight == 0)), 20)
