@@ -8,4 +8,4 @@ Found by a model that tested 8f5c3ec1. A policy that divided by its current fail
 
 **Test.** `test_a_policy_is_made_once_at_each_start`.
 
-**Cost.** The warm-up neither measures the user's policy nor takes its page faults. So the slowdown that it advises, or chooses for a rig, leaves a policy out, as it did a program. A test that burned time in the warm-up through a policy showed that.
+**Cost.** The warm-up neither measures the user's policy nor takes its page faults. So at first [the slowdown left out a slow policy](the-slowdown-left-out-a-slow-policy.md).

@@ -8,6 +8,6 @@ Found by a model that tested 8f5c3ec1. A gate passed a broken build, as the node
 
 **Test.** tests/engine/cluster/test_same_files.py.
 
-**Cost.** An interpreter in a command must be the same build everywhere. A log that an option names looks like data if it is there at the start, and then bars a rejoin. One that the run makes does not.
+**Cost.** An interpreter in a command must be the same build everywhere. And [an old log barred a rejoin](an-old-log-barred-a-rejoin.md).
 
 A model that tested this found that `compare` did not note such files. It does now: `test_two_runs_with_other_data_are_said_to_differ`.

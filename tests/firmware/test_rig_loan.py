@@ -299,6 +299,25 @@ def test_a_slow_rig_sets_the_pace(shell, bench, gateway):
     assert len(bench.writes()) > 20
 
 
+SLOW_POLICY = """
+import time
+from gridsieve.control.screened import Screened
+
+class Slow(Screened):
+    def steer(self, own, message):
+        end = time.thread_time() + 0.003 * self.site.round_ms * (self.site.index == 0)
+        while time.thread_time() < end: pass
+        return super().steer(own, message)
+"""
+
+
+@pytest.mark.serial
+def test_so_does_a_policy_that_takes_three_rounds_at_one_node(shell, gateway):
+    (shell.folder / "slow.py").write_text(SLOW_POLICY)
+    with shell.start(*gateway.drive, "--rounds=20", "--policy=slow.py:Slow") as run:
+        assert json.loads(run.communicate()[0])["slowdown"] > 3
+
+
 @pytest.mark.serial
 def test_a_rig_that_is_too_slow_for_a_fixed_pace_passes_no_run(shell, gateway):
     gateway.hold = slowly(0.06)

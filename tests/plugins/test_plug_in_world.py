@@ -28,6 +28,12 @@ class Mine(Screened):
         super().__init__(site, options)
         {start}
 """
+SLOW_STEER = """
+    def steer(self, own, message):
+        end = time.thread_time() + 0.003 * self.site.round_ms * (self.site.index == 0)
+        while time.thread_time() < end: pass
+        return super().steer(own, message)
+"""
 HOLDINGS = {
     "file": (
         "FILE, READ = open(__file__), []",
@@ -49,6 +55,15 @@ def test_a_policy_is_made_once_at_each_start(shell, engine):
     write(shell, start="open('starts', 'ab', 0).write(b'%d' % site.index)")
     shell(*RUN, *CRASH, "--engine", engine)
     assert sorted((shell.folder / "starts").read_text()) == list("0112345")
+
+
+@pytest.mark.serial
+def test_nor_does_strict_time_make_one_to_find_out_that_it_is_slow(shell):
+    write(shell, "import time", "open('starts', 'ab', 0).write(b'%d' % site.index)" + SLOW_STEER)
+    with shell.start(*RUN, "--slowdown", 1) as run:
+        said = " ".join("".join(run.communicate()).split())
+    assert float(said.partition("it needs --slowdown ")[2].split()[0]) > 3
+    assert sorted((shell.folder / "starts").read_text()) == list("012345")
 
 
 @pytest.mark.serial

@@ -1,6 +1,7 @@
 """Users' policies, attacks and plants: finding them by name, and the processes that run them."""
 
 from gridsieve.plugins.hosts import (
+    be_silent,
     digests,
     hosted,
     hosting,
@@ -16,6 +17,7 @@ from gridsieve.plugins.loading import POLICIES, START_S, failure, files, load, p
 __all__ = [
     "POLICIES",
     "START_S",
+    "be_silent",
     "digests",
     "failure",
     "files",

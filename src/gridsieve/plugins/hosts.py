@@ -66,7 +66,7 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
     meant: dict[str, Path] = {}
     keeps = _Process.is_host
     for file in untried:
-        with Helper(_be_silent, fresh=needs_fresh(scenario)) as helper:
+        with Helper(be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
                 keeps &= helper.call(_survives_a_fork, named[file], timeout_s=START_S)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
@@ -88,20 +88,20 @@ def share(spec: str) -> None:
     Each cannot, if it takes something that only one process can have, such as a port.
     """
     if ":" in spec and not classes.is_spec(spec):
-        with Helper(_be_silent) as helper:
+        with Helper(be_silent) as helper:
             is_shared = helper.call(_survives_a_fork, spec) or not _loads_again(spec)
         if is_shared:
             load(spec, object)
 
 
 def _loads_again(spec: str) -> bool:
-    with Helper(_be_silent) as helper, suppress(InputError, Ended):
+    with Helper(be_silent) as helper, suppress(InputError, Ended):
         helper.call(_survives_a_fork, spec)
         return True
     return False
 
 
-def _be_silent() -> None:
+def be_silent() -> None:
     """The real run will print all that again."""
     for name, descriptor in (("stdout", 1), ("stderr", 2)):
         os.dup2(null := os.open(os.devnull, os.O_WRONLY), descriptor)

@@ -2,7 +2,10 @@
 
 import hashlib
 import os
+import stat
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from glob import glob
 
 from gridsieve.plugins.loading import files, specs
 from gridsieve.scenario.model import Scenario
@@ -10,18 +13,55 @@ from gridsieve.scenario.model import Scenario
 
 def named_files(scenario: Scenario) -> dict[str, str]:
     """A digest for each word of a command or an option that names a file, for a run's mark."""
-    found, places = program_digests(scenario), _places(scenario)
-    for word in _option_words(scenario):
-        copies = file_digests(os.path.join(folder, word) for folder in places)
-        if copies:
-            found[word] = " ".join(dict.fromkeys(copies.values()))
+    copies = {word: file_digests(paths).values() for word, paths in _named_paths(scenario).items()}
+    return {word: " ".join(dict.fromkeys(found)) for word, found in copies.items() if found}
+
+
+class Writes:
+    """Tells the named files that are output from those that are data. Make it before the start."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._paths = _named_paths(scenario)
+        self._before = {word: _versions(paths) for word, paths in self._paths.items()}
+
+    def found(self, processes: Iterable[int]) -> set[str]:
+        """The words whose files have changed since, or are open for writing in these processes."""
+        writing: list[str] = []
+        for pid in processes:
+            for link in glob(f"/proc/{pid}/fd/*"):
+                with suppress(OSError):  # it has just been closed
+                    if os.lstat(link).st_mode & stat.S_IWUSR:
+                        writing.append(link)
+        held = _versions(writing)
+        untouched = {word: versions - held for word, versions in self._before.items()}
+        return {word for word, paths in self._paths.items() if _versions(paths) != untouched[word]}
+
+
+def _versions(paths: Iterable[str]) -> set[tuple[int, ...]]:
+    found: set[tuple[int, ...]] = set()
+    for path in paths:
+        with suppress(OSError, ValueError):  # the word names no file
+            file = os.stat(path)
+            found.add((file.st_dev, file.st_ino, file.st_size, file.st_mtime_ns))
+    return found
+
+
+def _named_paths(scenario: Scenario) -> dict[str, list[str]]:
+    found = {word: [word] for word in _program_paths(scenario)}
+    if places := _places(scenario):
+        for word in _option_words(scenario):
+            found[word] = [os.path.join(folder, word) for folder in places]
     return found
 
 
 def program_digests(scenario: Scenario) -> dict[str, str]:
     """Of each file that a program's command names."""
+    return file_digests(_program_paths(scenario))
+
+
+def _program_paths(scenario: Scenario) -> list[str]:
     words = {word for program in scenario.programs for word in program.command}
-    return file_digests(filter(os.path.isabs, sorted(words)))
+    return sorted(filter(os.path.isabs, words))
 
 
 def named_data(scenario: Scenario) -> list[str]:

@@ -1,7 +1,7 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
 import pytest
-from live_rigs import ENDLESS, scenario
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
 
@@ -49,5 +49,47 @@ def test_a_host_with_other_files_is_refused_but_not_for_those_that_the_run_made(
     (tmp_path / "table.csv").unlink()
     assert_refused("table.csv")
     part(1, 2, *OPTIONS).says("started")
+    operator.stop(first.out)
+    first.ends(0, 1)
+
+
+LOGGER = """
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.logs = site.name == "isle-1/0"
+        self.log = self.logs and {}
+
+    def steer(self, own, message):
+        if self.logs:
+            open("log.txt", "ab", 0).write(b"more")
+        return super().steer(own, message)
+"""
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
+
+
+@pytest.mark.parametrize(
+    ("opening", "out"),
+    [
+        ('open("log.txt", "a")', None),
+        ('open("log.txt", "w").close()', "empty"),
+        pytest.param("None", None, marks=LATE),
+    ],
+    ids=["held", "emptied", "late"],
+)
+def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
+    write("open_ended = true\n" + scenario(ENDLESS, islands=2))
+    (tmp_path / "mine.py").write_text(LOGGER.format(opening))
+    (tmp_path / "log.txt").write_text("earlier")
+    options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
+    first, second = (part(index, 2, *options) for index in range(2))
+    first.reach(20)
+    wait_for(lambda: "more" in (tmp_path / "log.txt").read_text())
+    second.kill(first)
+    again = part(1, 2, *options, out=out or second.out.name)
+    wait_for(lambda: "started" in again.text or again.process.poll() is not None)
+    assert "log.txt" not in again.text and again.process.poll() is None
     operator.stop(first.out)
     first.ends(0, 1)

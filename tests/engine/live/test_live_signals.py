@@ -484,23 +484,13 @@ def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):
     assert "Traceback" not in capfd.readouterr().err
 
 
-ALSO_IN_THE_WARM_UP = """
-from msgspec.structs import replace
-from gridsieve.engine.live.processes import controller_worker, worker
-controller_worker.calm = lambda part: replace(worker.calm(part), control=part.control)
-"""
-
-
 def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
     """Each needs under half of the one core. What both burn takes a slowdown of 1.44 by itself."""
     write(scenario(40, islands=2).replace("round_ms = 20", "round_ms = 10"))
     burn = "end = time.thread_time() + 0.0003\n        while time.thread_time() < end: pass"
     hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread", "--slowdown", 1
     pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
-    burning = policy(tmp_path, round=burn)
-    with open(tmp_path / burning[1].partition(":")[0], "a") as file:
-        file.write(ALSO_IN_THE_WARM_UP)
-    run = start("out", *hosts, *burning, preexec_fn=pin)
+    run = start("out", *hosts, *policy(tmp_path, round=burn), preexec_fn=pin)
     run.ends(0, 3)  # other programs may crowd that core
     assert float(run.text.partition("it needs --slowdown ")[2].split()[0]) > 1.44
 

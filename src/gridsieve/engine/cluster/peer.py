@@ -185,7 +185,7 @@ class Cluster(Peers):
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
         part, monitor = self._part, self._part.layout.monitors[self._part.host]
-        self._terms = terms
+        self._terms, self._caller.mark = terms, part.mark(terms.nonce)
         saved = Saved(
             self._digest,
             terms,

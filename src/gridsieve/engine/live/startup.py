@@ -1,6 +1,7 @@
 """How a host starts or rejoins a run: the roll call, the warm-up and the first segment."""
 
 import math
+import os
 import time
 from contextlib import ExitStack, suppress
 from threading import Thread
@@ -10,6 +11,7 @@ from msgspec.structs import asdict
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import limits, pacing
 from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.costs import Costs
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.hostlog import HostLog
@@ -18,20 +20,15 @@ from gridsieve.engine.live.operator import Confirmed, OperatorServer
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.past import Past
 from gridsieve.engine.live.peers import Joined, Peers
-from gridsieve.engine.live.processes.status import (
-    CALM_COST,
-    DONE,
-    FORKED,
-    MEAN_COST,
-    STAGE,
-    WARM,
-)
+from gridsieve.engine.live.processes import kernel
+from gridsieve.engine.live.processes.status import DONE, FORKED, STAGE, WARM
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.engine.live.recorder import Recorder, survey
 from gridsieve.engine.live.timetable import Timetable
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering.losses import REJOINING_LEAD_S
+from gridsieve.plugins.identity import Writes
 from gridsieve.records import log
 from gridsieve.records.info import Cell, HostRecord, Pace, RunInfo
 from gridsieve.records.observations import Failed, LateStart, Turn
@@ -42,6 +39,7 @@ from gridsieve.system import cgroups
 from gridsieve.system.interrupts import Interrupts
 
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
+_ADVICE_ROUND = 200  # by when a policy has mostly been steering
 _LEAD_S = 0.1  # from opening a gate until the first round
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
 
@@ -69,6 +67,9 @@ class Startup:
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()
         self.lag = LagWatch(part.period(), part.host)
+        self._writes = Writes(part.scenario)
+        self._costs: Costs | None = None  # until its advice has been given
+        self._slowdown = 1.0
 
     def start(self, exits: ExitStack, joined: Joined) -> Running | None:
         """Start every process, and set the clock going. None: the run is over."""
@@ -98,6 +99,7 @@ class Startup:
             _opening(start).save(part.folder)
         if terms is None or past is None:
             slowdown, epoch = self._warm_up(group)
+            start.mark = part.mark(joined.nonce)  # now without the run's outputs
             terms = Terms(joined.nonce, ports, time.time() + epoch - time.monotonic())
             self._dispatcher.timetable = Timetable(part, part.period(slowdown), epoch)
             first = due = 0
@@ -197,24 +199,35 @@ class Startup:
         group.warm_up(due + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
         busy_s = 0.0 if part.alone or part.waits else self._busy_s(group)
         self._call_roll(group, WARM)
-        least, far = (1.0, 1.0) if part.waits else self._needs(group, busy_s)
-        slowdown, moment = self._agree(part.slowdown or max(least, far))
-        if slowdown < far and far > 1:
+        needed = far = 1.0
+        if not part.waits:
+            way_s = part.rig_s or self._peers.round_trip_s()
+            far = pacing.network_slowdown(way_s, scenario.round_ms)
+            self._costs = Costs(part, group.pages, busy_s)
+            needed = part.slowdown or max(self._costs.foreseen(), far)
+        self._unmark_outputs()
+        self._slowdown, moment = self._agree(needed)
+        if self._slowdown < far and far > 1:
             plant = "the rig" if scenario.rig else "a plant on another host"
             self._progress.note(f"the way to {plant} needs --slowdown {far:g}")
-        if slowdown < least:
-            self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
-        return slowdown, moment + lead_s + part.period(slowdown)
+        self.advise(0)
+        return self._slowdown, moment + lead_s + part.period(self._slowdown)
 
-    def _needs(self, group: ProcessGroup, busy_s: float) -> tuple[float, float]:
-        """The least slowdown for this host's cores, and that for the way to its plants."""
-        part, scenario, cores = self._part, self._part.scenario, cgroups.cores()
-        start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
-        if busy_s > start_s:  # the network's work, and that of other hosts on this machine
-            start_s, calm_s = busy_s, calm_s + busy_s - start_s
-        least = pacing.least_slowdown(start_s, calm_s, cores, scenario.round_ms, scenario.rounds)
-        far = pacing.network_slowdown(part.rig_s or self._peers.round_trip_s(), scenario.round_ms)
-        return least, far
+    def advise(self, rounds: float) -> None:
+        """Say once if strict time is too fast. Only real rounds tell what a user's policy costs."""
+        if (costs := self._costs) and (rounds >= _ADVICE_ROUND or not costs.lacks_policy):
+            self._costs = None
+            if self._slowdown < (least := costs.measured()):
+                self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
+
+    def _unmark_outputs(self) -> None:
+        """A file that the user's code writes on any host is no data, and so bars no rejoin."""
+        part = self._part
+        if names := sorted(part.files):
+            written = self._writes.found(kernel.family(os.getpid()))
+            said = self._peers.meet([float(name in written) for name in names]).values
+            is_output = dict(zip(names, map(any, zip(*said, strict=True)), strict=True))
+            part.files = {name: one for name, one in part.files.items() if not is_output[name]}
 
     def _busy_s(self, group: ProcessGroup) -> float:
         """What the whole machine spends in a round of the warm-up, once the first are over."""

@@ -15,6 +15,7 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.peers import Peers
 from gridsieve.engine.live.processes.status import PID
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
+from gridsieve.engine.live.startup import Startup
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import SimulatorError
@@ -74,14 +75,15 @@ class Supervision:
         self._slowest = 0  # the rounds that every cell has done, as far as is known here
         self._sound = 0  # the rounds that are known to have been run before any failure
 
-    def record(self, running: Running, lag: LagWatch) -> bool:
+    def record(self, running: Running, startup: Startup) -> bool:
         """Log the run to its end. Returns whether it goes on without this host."""
         part, (_, group, recorder) = self._part, running
-        self._lag = lag
+        self._lag = startup.lag
         if group.clock.first:
             self._unshared.append(Mishap(group.clock.first, part.host, "restart"))
         try:
-            self._watch(running)
+            self._watch(running, startup)
+            startup.advise(math.inf)
         except (SimulatorError, OSError) as error:
             self._fail(recorder, str(error))
         end = self._end(group)
@@ -144,7 +146,7 @@ class Supervision:
         self._unshared += self._bulletin.due(rounds, running.group.clock.first)
         self._unshared += self._bulletin.marks(running.recorder.take(running.group))
 
-    def _watch(self, running: Running) -> None:
+    def _watch(self, running: Running, startup: Startup) -> None:
         """Until the run's end, or until something ends this host's part of it."""
         part, (_, group, recorder) = self._part, running
         done, now, overdue_s = 0, time.monotonic(), 0.0
@@ -175,6 +177,7 @@ class Supervision:
             if self.failure is None:
                 self._sound = rounds
             self._show_progress(rounds)
+            startup.advise(rounds)
             if error := self._held.error or self._dispatcher.error:
                 raise error
             if failure := group.failure():

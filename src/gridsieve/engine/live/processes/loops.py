@@ -41,7 +41,7 @@ from gridsieve.engine.live.processes.status import (
     Mirror,
     StatusPages,
 )
-from gridsieve.engine.live.processes.stopwatch import Stopwatch
+from gridsieve.engine.live.processes.stopwatch import CostMeter, Stopwatch
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
@@ -115,6 +115,7 @@ class ControllerLoop:
         self._lag = Lag(page, 0)
         self._go_home: Callable[[], None] = Home(page, 0, core).follow
         self.stopwatch = Stopwatch(page)
+        self.meter: CostMeter | None = None
         self._observer = observer
         self._name = name
         self._port = port
@@ -206,6 +207,8 @@ class ControllerLoop:
             period, now = clock.period, clock.now()
             if clock.waits:
                 self.stopwatch.stop(now - woke, period)
+            elif self.meter is not None:
+                self.meter.end_round(round)
             wires.command(self._command.words, node.setpoint, round)
             self._command.store()
             behind_s = max(0.0, now - began)

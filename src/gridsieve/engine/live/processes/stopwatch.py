@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Final, final
 
 from gridsieve.engine.live.processes import kernel
-from gridsieve.engine.live.processes.status import CPU, OVERRUN, StatusPages
+from gridsieve.engine.live.processes.status import CPU, MEAN_COST, OVERRUN, StatusPages
 
 _UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep
@@ -81,3 +81,20 @@ class Stopwatch:
         self._untold_s += lasted_s
         if self._untold_s > _UNTOLD * period:
             self.post_cpu()
+
+
+@final
+class CostMeter:
+    """Posts the mean CPU time of the rounds that a controller has run, from some round on."""
+
+    def __init__(self, page: StatusPages, first: int) -> None:
+        self._page, self._first = page, first
+        self._began_s = 0.0
+        self._rounds = 0
+
+    def end_round(self, round: int) -> None:
+        if round < self._first or not self._began_s:
+            self._began_s = time.process_time()
+        else:
+            self._rounds += 1
+            self._page.set(0, MEAN_COST, (time.process_time() - self._began_s) / self._rounds)
