@@ -346,3 +346,25 @@ def test_a_crash_does_not_look_like_the_runs_end_to_a_program(shell, engine):
     crash = 'event=[{at=50,until=60,do="crash",nodes=["isle/0"]}]'
     run(shell, "small.toml", engine, "--rounds", 100, "--set", crash)
     assert (shell.folder / "log").read_text() == "saved\n"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("last", [49, 99])
+def test_a_program_that_dies_after_the_last_answer_of_its_life_fails_the_run(shell, engine, last):
+    """Another node's program holds the round open until it is dead."""
+    die = "echo $round $setpoint; echo $$ > pid; kill -s USR1 $$"
+    hold = "until [ -s pid ] && grep -q ') Z' /proc/$(cat pid)/stat; do sleep 0.01; done"
+    other = '[[program]]\nnodes = ["isle/1"]\ncommand = ["fw.sh", "holds"]'
+    attach(shell, f"case $round$1 in {last}) {die};; {last}holds) {hold};; esac", other)
+    crash = 'event=[{at=50,until=70,do="crash",nodes=["isle/0"]}]'
+    summary = run(shell, "small.toml", engine, "--rounds", 100, "--set", crash, expect=3)
+    said = " ".join(summary["inconclusive"])
+    assert f"isle/0: in round {last}, program" in said and "crashed: User defined" in said
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_how_a_program_takes_the_end_of_its_input_is_not_judged(shell, engine):
+    attach(shell, ":")
+    with open(shell.folder / "fw.sh", "a") as script:
+        script.write("exit 1\n")
+    assert not run(shell, "small.toml", engine, "--rounds", 30)["inconclusive"]

@@ -36,6 +36,8 @@ _SLICES: Final = 10
 _ROUND, _OWED, _NEIGHBORS, _PID = range(4)  # the cells of the memory that `Pipes` share
 _EXIT_S: Final = 1.0  # to end once its input or output is closed, as a core dump may take
 _LOOK_S: Final = 0.002
+_DEAD, _BUSY = b"Z", (b"R", b"D")  # states in /proc/PID/stat
+_STATUS_COLUMN: Final = 49  # there, after the name
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
 # It holds the program's input open unless it is sent a line, so that no crash looks like an end.
@@ -76,9 +78,13 @@ def start(
     return process
 
 
+def exit_deadline() -> float:
+    return time.monotonic() + _EXIT_S
+
+
 def dismiss(programs: "list[Pipes]") -> None:
     """The run is over: close their input, and give them time to write their files and exit."""
-    deadline = time.monotonic() + _EXIT_S
+    deadline = exit_deadline()
     running = [pipes for pipes in programs if pipes.near_ends]
     for pipes in running:
         pipes.end_input()
@@ -133,11 +139,19 @@ class Pipes:
         self._shared[_PID] = pid
         self.close_far_ends()
 
+    def check_alive(self, deadline: float) -> None:
+        """Raise if it has crashed since its last answer. It has until the deadline to rest."""
+        while (found := _condition(self._shared[_PID]))[0] in _BUSY and time.monotonic() < deadline:
+            time.sleep(_LOOK_S)
+        state, status = found
+        if state == _DEAD and status and not self.owes():
+            raise self.failure(children.ending(os.waitstatus_to_exitcode(status)))
+
     def await_exit(self, deadline: float) -> None:
         """Discard its output, until it has closed that and has exited."""
         while (left_s := deadline - time.monotonic()) > 0 and self._poll.poll(1000 * left_s):
             if not os.read(self.output, select.PIPE_BUF):
-                if not _is_running(self._shared[_PID]):
+                if _condition(self._shared[_PID])[0] == _DEAD:
                     return
                 time.sleep(_LOOK_S)
 
@@ -289,11 +303,12 @@ class ProgramProcess:
         return self.pipes.failure(how, self._round)
 
 
-def _is_running(pid: int) -> bool:
-    """It need not be a child. One that has exited has no command, even before it is reaped."""
-    with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb") as file:
-        return bool(file.read(1))
-    return False
+def _condition(pid: int) -> tuple[bytes, int]:
+    """A process's state as ``ps`` shows it, and its wait status. It need not be a child."""
+    with suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
+        columns = file.read().rpartition(b")")[2].split()
+        return columns[0], int(columns[_STATUS_COLUMN])
+    return _DEAD, 0
 
 
 def _is_whole(line: bytes) -> bool:

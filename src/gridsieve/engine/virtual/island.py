@@ -103,6 +103,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
             if is_over := world.round == part.rounds or watcher.stopping():
                 world.end_plant()
+                world.check_programs(world.stations)
         except (SimulatorError, GivenUp) as error:
             segment.failures, segment.failed_round = [str(error)], world.round
             is_over = True

@@ -20,7 +20,7 @@ from gridsieve.engine.node.writers import Writer
 from gridsieve.engine.virtual.network import LinkEnds, connect
 from gridsieve.faults import timeline
 from gridsieve.faults.seeds import derive
-from gridsieve.firmware.program import dismiss
+from gridsieve.firmware.program import dismiss, exit_deadline
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins import plants
 from gridsieve.records.raw import ROW_SIZE, Notes, RoundLog, plant_row
@@ -98,6 +98,12 @@ class World:
         self._plant = plants.plant(self._scenario, self._scenario.islands[0])
         for station in self.stations:
             self._start(station)
+
+    def check_programs(self, stations: list[Station]) -> None:
+        deadline = exit_deadline()
+        for station in stations:
+            if station.node is not None:
+                station.node.check_program(deadline)
 
     def end_plant(self) -> None:
         if self._position is not None and self._has_custom_plant:
@@ -194,6 +200,7 @@ class World:
         if step.action == "pause":
             station.backlog += station.ends.take(self.round)
         elif step.action == "kill":
+            self.check_programs([station])
             station.end_node()
             station.ends.take(self.round)
             station.backlog = []

@@ -34,7 +34,7 @@ from gridsieve.engine.live.processes.status import (
 )
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.faults.timeline import Step
-from gridsieve.firmware.program import Pipes
+from gridsieve.firmware.program import Pipes, exit_deadline
 from gridsieve.records.observations import (
     Continued,
     CpuSpent,
@@ -138,6 +138,8 @@ class ForkServer:
         running = {worker: pid for worker, pid in self._pids.items() if worker not in still}
         self._rounds.finish(running if self._started else {}, self._clock.period)
         self._await_fmus(running if self._started else {})
+        if self._started:
+            self._programs.check(self._pids.values(), exit_deadline())
         for pid in self._living():
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():
@@ -214,6 +216,7 @@ class ForkServer:
             (self._killed if step.action == "kill" else self._paused).add(worker)
             if step.action == "kill":
                 self._spent_s += self._cpu_s(worker)
+                self._programs.check([pid])
                 if stand_aside(pid):
                     needed = self._agenda.next_due_of(worker) - LOOK_S
                     self._aside[worker] = min(time.monotonic() + ASIDE_S, needed)

@@ -1,7 +1,7 @@
 """A fork server's watch over the programs of its nodes, which goes on when a node is killed."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from gridsieve.errors import SimulatorError
 from gridsieve.firmware.program import Pipes, dismiss
@@ -19,6 +19,14 @@ class ProgramWatch:
     def add(self, pid: int, node: str, pipes: Pipes) -> None:
         pipes.close_far_ends()
         self._pipes[pid] = node, pipes
+
+    def check(self, pids: Iterable[int], deadline: float = 0.0) -> None:
+        """Before these nodes are killed: afterwards nobody knows how their programs ended."""
+        for node, pipes in (self._pipes[pid] for pid in pids if pid in self._pipes):
+            try:
+                pipes.check_alive(deadline)
+            except SimulatorError as error:
+                self._tell(Failed(0, f"{node}: {error}"))
 
     def ended(self, pid: int, killed: bool) -> None:
         """The program of a node that was killed may give the answer that it owes. Others end."""
