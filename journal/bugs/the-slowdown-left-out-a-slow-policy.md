@@ -4,7 +4,7 @@ Two models that reviewed changed tests found it. [An earlier fix](a-live-policy-
 A rig then got a slowdown of 1 with a policy that takes three rounds.
 
 **Fix.** With `--slowdown`, each controller with such a policy posts the mean CPU time of its real rounds, and the advice waits for round 200 or the end. The policy sees nothing but the run.
-The first try advised at round 32, and gave 2.5 for a `steer` that takes three rounds, since a node does not steer at first.
+A plain mean advised 2.5 for a `steer` that takes three rounds. I guessed that round 32 was too early, but the whole run gave 2.8: the rounds just after a skip are cheap. So a skipped round counts as the one before it.
 The machine's busy time alone would not do: a full core shows no more.
 
 A rig needs its pace before round 0, and only calling a policy tells its cost. So without `--slowdown` it is timed in 60 virtual rounds on the built-in plant, in another process.

@@ -39,7 +39,7 @@ from gridsieve.system import cgroups
 from gridsieve.system.interrupts import Interrupts
 
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
-_ADVICE_ROUND = 200  # by when a policy has mostly been steering
+_ADVICE_ROUND = 200  # a policy may judge nothing at first
 _LEAD_S = 0.1  # from opening a gate until the first round
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
 

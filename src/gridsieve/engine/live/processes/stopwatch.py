@@ -85,16 +85,21 @@ class Stopwatch:
 
 @final
 class CostMeter:
-    """Posts the mean CPU time of the rounds that a controller has run, from some round on."""
+    """Posts the mean CPU time of a controller's rounds, from some round on.
+
+    Skipped ones count as the one before them, as those that follow a skip do less than usual.
+    """
 
     def __init__(self, page: StatusPages, first: int) -> None:
         self._page, self._first = page, first
-        self._began_s = 0.0
-        self._rounds = 0
+        self._last, self._last_s, self._ended_s = -1, 0.0, 0.0
+        self._rounds, self._sum_s = 0, 0.0
 
     def end_round(self, round: int) -> None:
-        if round < self._first or not self._began_s:
-            self._began_s = time.process_time()
-        else:
-            self._rounds += 1
-            self._page.set(0, MEAN_COST, (time.process_time() - self._began_s) / self._rounds)
+        if self._last >= self._first and self._last_s:
+            self._rounds += round - self._last
+            self._sum_s += (round - self._last) * self._last_s
+            self._page.set(0, MEAN_COST, self._sum_s / self._rounds)
+        now_s = time.process_time()
+        self._last_s = now_s - self._ended_s if self._last >= 0 else 0.0
+        self._last, self._ended_s = round, now_s
