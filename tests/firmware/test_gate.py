@@ -138,6 +138,11 @@ def test_no_file_but_a_junit_file_is_replaced(shell, text):
     assert (shell.folder / "mine").read_text() == text
 
 
+def test_nor_is_one_that_the_run_has_made(shell):
+    assert "no JUnit file" in shell(*VIRTUAL, "--junit", "out/summary.json", expect=2).stderr
+    assert '"promises"' in (shell.folder / "out/summary.json").read_text()
+
+
 def test_a_refusal_leaves_the_run_folder_free_for_the_corrected_command(shell):
     inside = *VIRTUAL, "--junit", "out/ci/junit.xml"
     shell(*inside, "--set", "network.los=0.1", expect=2)

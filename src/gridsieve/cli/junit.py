@@ -44,8 +44,7 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
         if junit is None:
             return body(**options)
         is_guest = bool(options.get("index"))  # the file may be host 0's too
-        if not _may_replace(junit):
-            raise InputError(f"--junit {junit}: this file exists, and is no JUnit file to replace")
+        _require_free(junit)
         began = time.monotonic()
         if not is_guest:
             _clear(junit)
@@ -56,7 +55,7 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
                 bars = isinstance(error, InputError) and _would_take(junit, options.get("out"))
                 if not (is_guest or bars):
                     _write(junit, "gridsieve", [_error(shell.diagnose(error)[0])], began)
-            except OSError as second:
+            except (OSError, InputError) as second:
                 terminal.complain(shell.diagnose(second)[0])
             raise
         if "promises" in (data := msgspec.to_builtins(answer.data)):  # else another host has them
@@ -84,8 +83,9 @@ def _clear(path: Path) -> None:
         _write(path, "gridsieve", [_error("the command did not finish")], time.monotonic())
 
 
-def _may_replace(path: Path) -> bool:
-    return not (path.is_file() and path.stat().st_size) or _is_junit(path)
+def _require_free(path: Path) -> None:
+    if path.is_file() and path.stat().st_size and not _is_junit(path):
+        raise InputError(f"--junit {path}: this file exists, and is no JUnit file to replace")
 
 
 def _is_junit(path: Path) -> bool:
@@ -133,6 +133,7 @@ def _expected(verdict: "Verdict") -> Iterator[JunitCase]:
 
 
 def _write(path: Path, name: str, cases: list[JunitCase], began: float) -> None:
+    _require_free(path)  # the run may have made it meanwhile
     tags = [case.tag for case in cases]
     root = ElementTree.Element("testsuites")
     suite = ElementTree.SubElement(

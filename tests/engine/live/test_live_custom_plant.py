@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from live_rigs import ENDLESS, scenario
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
 
@@ -20,6 +20,14 @@ class Told(Batteries):
 
 class Forgetful(Told):
     snapshot = CustomPlant.snapshot
+
+class SoftStart(Forgetful):
+    steps = 0
+
+    def step(self, inputs):
+        self.steps += 1
+        limits = [limit * min(1, self.steps / 60) for limit in inputs.max_a]
+        return super().step(inputs._replace(max_a=limits))
 """
 
 
@@ -48,6 +56,23 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
         assert charge == 100
     else:
         assert charge in before.values() and charge <= before[last_logged - 10]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the judge is not told of it")
+def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, write, tmp_path):
+    (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
+    own = 'plant = "mine.py:SoftStart"\n'
+    write("open_ended = true\n" + scenario(ENDLESS, islands=2) + own)
+    first, second = (part(index, 2) for index in range(2))
+    first.reach(250)
+    wait_for(lambda: len(charges(tmp_path)) > 300)
+    second.kill(first)
+    last = max(charges(tmp_path))
+    part(1, 2).says("started")
+    wait_for(lambda: sum(round > last for round in charges(tmp_path)) > 100)
+    operator.stop(first.out)
+    first.ends(0, 1, 3)
+    assert first.summary["promises"]["safe"] != "broken"
 
 
 def charges(folder) -> dict[int, float]:
