@@ -13,7 +13,7 @@ from gridsieve import plugins
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import pacing
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes.status import CALM_COST, MEAN_COST, StatusPages
+from gridsieve.engine.live.processes.status import CALM_COST, MEAN_COST, REAL_COST, StatusPages
 from gridsieve.engine.live.processes.worker import calm
 from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import NODES, World
@@ -54,7 +54,8 @@ class Costs:
 
     def measured(self) -> float:
         """The least slowdown, by the rounds so far."""
-        return self._slowdown(self._pages.column(MEAN_COST))
+        controllers = len(self._part.own_nodes())
+        return self._slowdown(self._pages.column(REAL_COST)[:controllers])
 
     def _slowdown(self, costs: list[float]) -> float:
         """The costs are by worker. Hosts on loopback share one machine, and are taken as alike."""

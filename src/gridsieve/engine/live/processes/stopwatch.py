@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Final, final
 
 from gridsieve.engine.live.processes import kernel
-from gridsieve.engine.live.processes.status import CPU, MEAN_COST, OVERRUN, StatusPages
+from gridsieve.engine.live.processes.status import CPU, OVERRUN, REAL_COST, StatusPages
 
 _UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep
@@ -99,7 +99,7 @@ class CostMeter:
         if self._last >= self._first and self._last_s:
             self._rounds += round - self._last
             self._sum_s += (round - self._last) * self._last_s
-            self._page.set(0, MEAN_COST, self._sum_s / self._rounds)
+            self._page.set(0, REAL_COST, self._sum_s / self._rounds)
         now_s = time.process_time()
         self._last_s = now_s - self._ended_s if self._last >= 0 else 0.0
         self._last, self._ended_s = round, now_s
