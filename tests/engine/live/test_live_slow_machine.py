@@ -208,3 +208,17 @@ def test_a_pause_does_not_make_time_wait_for_a_store_to_open(start, write, patch
     run.ends(0)
     assert run.manifest["slow_code"] == []
     assert min(run.rounds_of(A) - set(range(30))) >= 149
+
+
+def test_a_host_whose_first_round_turns_out_to_be_just_past_the_end_ends(part, write, patched):
+    write(scenario(600))
+    first, second = (part(at, 2, "--spread", "--wait", 20) for at in range(2))
+    wait_for(lambda: second.out.exists() and logged(first) > 10)
+    second.kill(first)
+    (plant := first.others()[0]).suspend()
+    late = "from gridsieve.engine.live.past import Past\nPast.first_round = lambda *_: 603"
+    second = part(1, 2, "--spread", "--wait", 20, env=patched(late))
+    second.says("started")
+    plant.resume()
+    second.ends(0)
+    first.ends(0)

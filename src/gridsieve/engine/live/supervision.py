@@ -236,10 +236,10 @@ class Supervision:
     def _end(self, group: ProcessGroup) -> End | None:
         """How the run has ended, if every worker has had time for its last round."""
         clock, stop = group.clock, self._dispatcher.book.stop
-        if (
-            clock.position() < float(clock.end + 1) + TICK_S / clock.period
-            or max(group.slowest()[0], clock.first) < clock.end  # it may have rejoined too late
-        ):
+        over_at = float(clock.end + 1) + TICK_S / clock.period
+        if clock.first >= clock.end:  # it has rejoined too late, so no round moves its time on
+            over_at = float(clock.end - 1)
+        if clock.position() < over_at or max(group.slowest()[0], clock.first) < clock.end:
             return None
         return "finished" if stop is None or clock.end == self._part.scenario.rounds else stop.end
 
