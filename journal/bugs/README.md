@@ -20,6 +20,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
 - [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
 - [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
+- [The fresh start of a user's plant breaks `safe`](a-plants-fresh-start-breaks-safe.md)
 - [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
@@ -30,6 +31,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A stall of up to 10 rounds made healthy nodes hold](a-short-stall-used-up-the-grace.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
+- [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
 - [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
@@ -38,6 +40,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
+- [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
+- [A plug-in's old log barred a rejoin](an-old-log-barred-a-rejoin.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
@@ -137,6 +141,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
 - [A judge missed the last segments of a file that it had thinned](a-judge-missed-segments-of-a-file-that-it-thinned.md)
 - [A judge that was stopped after its first answer held up the verdict for good](a-judge-stopped-late-held-up-the-verdict.md)
+- [A JUnit file replaced the run's own verdict](a-junit-file-replaced-the-runs-verdict.md)
 - [A mark that was kept escaped `stale`](a-kept-mark-escaped-stale.md)
 - [Once the judge was killed, nothing was thinned and `--fail-fast` was off](a-killed-judge-left-the-budget-unwatched.md)
 - [Host 0 on an empty disk took the run for over, though its own cell was behind](a-lagging-host-0-took-the-run-for-over.md)
@@ -183,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [A profile that was added after `expand` erased a bus's generation](a-profile-erased-an-expanded-buss-generation.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
+- [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
 - [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
 - [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)
 - [A program on Dask ran in the worker's folder](a-program-on-dask-ran-in-another-folder.md)
@@ -196,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A run that was refused had moved a live part, and blocked its folder for good](a-refused-run-moved-a-live-part.md)
 - [An injected reinstatement was put off to the end of a duty cycle, and `stop` with it](a-reinstatement-fled-before-the-bursts.md)
 - [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
+- [A host that rejoined just past the end never ended](a-rejoin-just-past-the-end-hung-both-hosts.md)
 - [A host that rejoined skipped its islands' attack](a-rejoin-skipped-the-attack.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A relay that its own load opened again broke `agreement`](a-relays-own-load-was-blamed-on-the-controllers.md)
@@ -258,7 +265,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
 - [A restart's process that was stopped beforehand halted time](a-stopped-spare-halted-time.md)
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
-- [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
 - [`export` of a stranger's sweep wrote and read outside its folder](a-strangers-sweep-wrote-outside-its-folder.md)
 - [A study's volts and kWh were not what the manual defines](a-studys-figures-were-not-as-defined.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
@@ -292,7 +298,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
-- [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
 - [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
 - [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
 - [One island's FMU ran another island's model](an-fmu-ran-another-islands-model.md)
@@ -390,6 +395,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Driven converters parted the true shares, or kept a bus outside its limits](driven-converters-part-the-shares.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
 - [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
+- [Each reload of a false isolation was a new false alarm](each-reload-of-an-isolation-was-a-false-alarm.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
 - [Empty or full batteries were laid to the controllers](empty-batteries-were-laid-to-the-controllers.md)
@@ -764,6 +770,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The report led with the mildest incident, and labelled events that were over](the-report-led-with-the-mildest-incident.md)
 - [The running judge read rounds that it no longer had](the-running-judge-read-rounds-that-it-lacked.md)
 - [On busy cores the judge starved, and `--fail-fast` came late](the-running-judge-starved-on-busy-cores.md)
+- [The second checker differed from the promises in four places](the-second-checker-differed-from-the-promises.md)
+- [The advised slowdown, and a rig's, left out a slow policy](the-slowdown-left-out-a-slow-policy.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
 - [The test of a launcher's growth had a race](the-test-of-a-launchers-growth-had-a-race.md)
 - [Thinning let a failed gate pass, and hid slow code](thinning-gave-false-passes.md)
