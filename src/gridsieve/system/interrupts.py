@@ -49,7 +49,11 @@ class Interrupts:
             self._raising = False
 
     def until(
-        self, condition: Callable[[], object], wait_s: float, progress: Callable[[], object] = int
+        self,
+        condition: Callable[[], object],
+        wait_s: float,
+        progress: Callable[[], object] = int,
+        is_headway: bool = True,
     ) -> bool:
         """Whether the condition came true before ``progress`` had stayed the same for so long.
 
@@ -66,7 +70,7 @@ class Interrupts:
                 check()
             looked, now = now, time.monotonic()
             before, reached = reached, progress()
-            self.headway += reached != before
+            self.headway += is_headway and reached != before
             waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
             if waited_s > wait_s:
                 return False

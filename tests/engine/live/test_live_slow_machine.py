@@ -148,6 +148,15 @@ def test_but_not_for_one_that_answers_and_gets_no_further(part, write, patched):
     assert "roll call" in first.text
 
 
+def test_hosts_that_wait_for_a_third_do_not_keep_each_other_waiting(part, write, patched):
+    write(scenario(20, islands=3))
+    part(2, 3, "--wait", 600, env=patched(SLOW_BIRTH.format(600)))
+    part(1, 3, "--wait", 600)
+    first = part(0, 3, "--wait", 9)
+    first.ends(3)
+    assert "roll call" in first.text
+
+
 def test_an_injected_crash_forks_nothing_ahead_without_room_for_that(start, write, patched):
     write(scenario(ENDLESS))
     run = start("out", env=patched(CRAMPED))

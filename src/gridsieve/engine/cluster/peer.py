@@ -162,7 +162,8 @@ class Cluster(Peers):
                 wait = partial(interrupts.until, wait_s=wait_s, progress=heard.copy)
                 return self._chair.meet(request, wait, self._server.turned_away)
             job = exits.enter_context(closing(self._loop.start(attend(self._caller, request))))
-            if not interrupts.until(job.is_done, 2 * wait_s, heard.copy):  # host 0 gives up first
+            # Host 0 gives up first. It never would if its headway came back to it as this host's.
+            if not interrupts.until(job.is_done, 2 * wait_s, heard.copy, is_headway=False):
                 raise SimulatorError(f"roll call: {self._hosts.label(0)} has stopped answering")
             return job.result()
 
