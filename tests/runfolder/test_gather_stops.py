@@ -7,8 +7,10 @@ from log_rigs import gathered, image, injected, life, pair, rows, save
 from gridsieve import judge
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
+from gridsieve.gathering.history import History
+from gridsieve.gathering.outlines import Outlines
 from gridsieve.records import log
-from gridsieve.records.info import Pace
+from gridsieve.records.info import Cell, Pace
 from gridsieve.records.observations import DiskFound
 from gridsieve.records.segment import Segment, SegmentKey
 
@@ -123,3 +125,15 @@ def test_a_host_that_once_left_an_open_ended_run_did_not_stop_it(tmp_path, end, 
     if rejoins:
         logs += life(endless, 1, range(50, 75), hosts=2, end=end)
     assert gathered(tmp_path, logs).asked_to_stop == (end == "asked")
+
+
+@pytest.mark.parametrize("end", [None, "interrupted"])
+def test_nor_did_one_that_was_ahead_of_a_cell_that_ran_on(tmp_path, end):
+    endless = pair(open_ended=True)
+    behind = life(endless, 0, range(50), hosts=2, end=end)
+    ahead = life(endless, 1, range(75), hosts=2, end="interrupted")
+    behind[0].paces = [Pace(10, 14.0, 1.0)]
+    for first in behind[0], ahead[0]:
+        first.start.cells = [Cell([0], waited=True), Cell([1], waited=True)]
+    history = History(Outlines.of(log.index([save(tmp_path, behind + ahead)]).values()))
+    assert history.info(endless).asked_to_stop == (end is not None)

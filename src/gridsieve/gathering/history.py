@@ -11,6 +11,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.gathering import paces, renumbering, stops
 from gridsieve.gathering.outlines import Outlines
+from gridsieve.judge.hosts import seconds_at
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.info import Cell, HostRecord, Pace, PublicKeys, RunInfo
 from gridsieve.records.observations import (
@@ -307,10 +308,10 @@ class History:
         short = min(reached.values(), default=rounds) < scenario.rounds
         ends = {own.end for own in lives}
         asked = "asked" in ends and bool(self.stops)
-        # A host that left while others ran on has ended only its own part.
-        closing = {own.end for own in latest.values() if virtual or own.rounds >= rounds}
-        asked |= scenario.open_ended and bool(closing & {"asked", "interrupted"})
         cells = [self._as_run(cell, scenario) for cell in start.cells or [start.cell_of(0)]]
+        if scenario.open_ended:  # a host that left while others ran on has ended only its own part
+            closing = self._latest() if virtual else self._last_to_end(cells, scenario.round_ms)
+            asked |= any(own.end in ("asked", "interrupted") for own in closing)
         slowest = max(cells, key=lambda cell: cell.slowdown)
         seen = ByKind(one for life in lives for one in life.observations)
         # While a host has no log of some rounds, it may have run them in a start that is not known.
@@ -357,6 +358,16 @@ class History:
                 for at, host in enumerate(start.hosts)
             ],
         )
+
+    def _last_to_end(self, cells: list[Cell], round_ms: float) -> list[Incarnation]:
+        """By the wall clock, since each cell has rounds of its own."""
+        homes = {host: cell for cell in cells for host in cell.hosts}
+
+        def when(host: int, round: int) -> float:
+            return seconds_at(homes.get(host, cells[0]), round, round_ms)
+
+        last = max((when(*logged) for logged in self._logged.items()), default=0.0)
+        return [own for own in self._latest() if when(own.host, own.rounds) >= last]
 
     def _as_run(self, cell: Cell, scenario: Scenario) -> Cell:
         lives = [own for own in self.incarnations.values() if own.host in cell.hosts]

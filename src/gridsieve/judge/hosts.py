@@ -122,7 +122,7 @@ def paces(run: RunInfo | Cell) -> list[Pace]:
     return run.paces or [Pace(0, 0.0, run.slowdown)]
 
 
-def seconds_at(run: RunInfo, round: int, round_ms: float) -> float:
+def seconds_at(run: RunInfo | Cell, round: int, round_ms: float) -> float:
     """From when round 0 was due until this one was."""
     schedule = paces(run)
     pace = schedule[max(1, sum(pace.round <= round for pace in schedule)) - 1]
