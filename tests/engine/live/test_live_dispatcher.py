@@ -160,3 +160,22 @@ def test_each_host_that_has_a_hand_in_an_event_is_asked(tmp_path, table, hosts):
     own.book.needed = 1
     with own.saving(tmp_path, "run"):
         assert own.inject(f"{{{table}}}", *ALONE).silent == hosts
+
+
+def test_one_machine_withdraws_an_event_whose_sync_outlasts_its_rounds(tmp_path, monkeypatch):
+    attach_workers(own := dispatcher(tmp_path, 0, 1))
+    recorder, append = own._running.recorder, orders.append
+    monkeypatch.setattr(orders, "append", lambda *given: (own.detach(), append(*given)))
+    with own.saving(tmp_path, "run"), pytest.raises(InputError, match="will not happen"):
+        own.inject('{do = "trip", nodes = ["isle-0/1"], for = 30}', *ALONE)
+    assert not list(orders.read(tmp_path, "run"))
+    assert not any(call.args for call in recorder.add.call_args_list)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the wall clock's round")
+def test_news_from_after_the_stop_of_a_cell_that_is_behind_is_void(tmp_path):
+    shared = attach_workers(own := dispatcher(tmp_path, 0, spread=True))
+    own.stop("asked")
+    shared.set_end(250)
+    own.detach()
+    assert own.is_after_the_stop(970, "isle-1")

@@ -7,6 +7,7 @@ from live_rigs import ENDLESS, hijack, scenario, wait_for
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
+from gridsieve.errors import InputError
 from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
@@ -63,6 +64,21 @@ def append(folder, run, copies, append=orders.append, held=[], **more):
             time.sleep(0.01)
     append(folder, run, copies, **more)
 orders.append = append
+"""
+
+# An event is written at once, but its sync lasts until somebody waits for it.
+LAST_SYNC = """
+import threading
+from gridsieve.records import orders
+awaited = threading.Event()
+def join(self, *more, join=threading.Thread.join, **named):
+    if self.name == "orders":
+        awaited.set()
+    join(self, *more, **named)
+def append(*given, append=orders.append, **named):
+    append(*given, **named)
+    awaited.wait()
+threading.Thread.join, orders.append = join, append
 """
 
 
@@ -231,3 +247,16 @@ def test_a_host_whose_first_round_turns_out_to_be_just_past_the_end_ends(part, w
     plant.resume()
     second.ends(0)
     first.ends(0)
+
+
+def test_an_event_whose_sync_outlasts_the_run_is_in_no_verdict(start, write, patched):
+    write(scenario(ENDLESS))
+    run = start("out", env=patched(LAST_SYNC))
+    run.says("started")
+    with pytest.raises(InputError, match="not confirmed"):
+        operator.inject(run.out, {"do": "trip", "nodes": [A], "for": 2})
+    wait_for(lambda: logged(run) > 200)
+    operator.stop(run.out)
+    run.ends(0)
+    assert scenarios.read_resolved(run.out / "scenario.toml").events == []
+    assert "injected event" not in run.text

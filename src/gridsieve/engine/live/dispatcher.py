@@ -71,6 +71,7 @@ class Dispatcher:
         self._posted: dict[EventId, int] = {}
         self._moves: list[Move] = []  # that the workers have not been given
         self._running: Running | None = None
+        self._saver: Thread | None = None
         self._closed = False
         self._injecting = Lock()
 
@@ -79,14 +80,18 @@ class Dispatcher:
         """Take the events that the folder has, and add each new one to it."""
         with self.changing() as book:
             book.saved(orders.read(folder, run))
-        thread = Thread(target=self._save, args=(folder, run), name="orders", daemon=True)
-        thread.start()
+        self._saver = Thread(target=self._save, args=(folder, run), name="orders", daemon=True)
+        self._saver.start()
         try:
             yield
         finally:
-            with self.changing():
-                self._closed = True
-            thread.join()
+            self.finish_saving()
+
+    def finish_saving(self) -> None:
+        with self.changing():
+            self._closed = True
+        if self._saver is not None:
+            self._saver.join()
 
     @contextmanager
     def changing(self, own: bool = False) -> Iterator[OrderBook]:
@@ -129,12 +134,17 @@ class Dispatcher:
             self._incarnation = self._rounds
 
     def detach(self) -> None:
-        """The log gets the events that came too late for the workers, too."""
+        """The log gets the events that came too late here, if another host may have had them."""
         with self.changed:
             if self._running is not None:
                 self._ended_at = self._running.group.clock.end
                 settled = {one.id for one in self.book.ready} | self.book.withdrawn.keys()
-                self._running.recorder.add(*(e for e in self.book.known if e.id not in settled))
+                late = {one.id: one for one in self.book.known if one.id not in settled}
+                if self._alone:
+                    self.book.withdrawn |= late
+                    self._posted |= dict.fromkeys(late, self._rounds)
+                else:
+                    self._running.recorder.add(*late.values())
             self._running = None
 
     def position(self) -> float | None:
