@@ -2,9 +2,10 @@
 
 import shutil
 import signal
+from subprocess import TimeoutExpired
 
 import pytest
-from live_rigs import ENDLESS, hijack, scenario, wait_for
+from live_rigs import ENDLESS, hijack, scenario, stop_alone, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.embargo import Embargo
@@ -15,6 +16,17 @@ from gridsieve.records.segment import SegmentKey
 HEARS_A_STOP_LATE = """
 from gridsieve.engine.live.dispatcher import Dispatcher
 Dispatcher.end = lambda self, round, end=Dispatcher.end: max(end(self, round), 500)
+"""
+
+CUT_OFF = """
+import os
+from gridsieve.engine.cluster.client import Client
+async def ask(*given, ask=Client.ask, **named):
+    if os.path.exists("cut"):
+        given[0].close()
+        raise TimeoutError("timed out")
+    return await ask(*given, **named)
+Client.ask = ask
 """
 
 
@@ -119,3 +131,33 @@ def test_host_0_tells_nothing_from_after_a_stop_that_another_host_missed(part, w
     first.ends(0, 3)
     assert "isle-1/1 isolated by" not in first.text
     assert any("Host 1 missed the stop" in note for note in first.summary["notes"])
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot know of the stop in time")
+def test_nor_does_the_feed_of_the_host_that_missed_it(part, write, tmp_path):
+    write(scenario(ENDLESS, hijack(400, "isle-1/1"), islands=2))
+    (tmp_path / "sitecustomize.py").write_text(HEARS_A_STOP_LATE)
+    late = part(1, 2, "--slowdown", 1, "--feed", "feed.jsonl", env={"PYTHONPATH": str(tmp_path)})
+    first = part(0, 2, "--slowdown", 1)
+    first.reach(1)
+    operator.stop(first.out)
+    late.process.wait(120)
+    assert '"isolation"' not in (tmp_path / "feed.jsonl").read_text()
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="no host is left to tell it")
+def test_a_stop_ends_a_host_that_was_cut_off_until_the_others_had_ended(part, write, tmp_path):
+    write(scenario(ENDLESS, islands=2))
+    (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
+    first, second = (part(at, 2, "--wait", 9, env={"PYTHONPATH": str(tmp_path)}) for at in (0, 1))
+    second.says("started")
+    first.reach(1)
+    (cut := tmp_path / "cut").touch()
+    second.signal_all(signal.SIGSTOP)  # which silences its heartbeats too
+    stop_alone(first.out)
+    first.ends(0, 3)
+    cut.unlink()
+    second.signal_all(signal.SIGCONT)
+    assert second.process.wait(12) in (0, 3)
