@@ -25,12 +25,12 @@ class Writes:
         self._before = {word: _versions(paths) for word, paths in self._paths.items()}
 
     def found(self, processes: Iterable[int]) -> set[str]:
-        """The words whose files have changed since, or are open for writing in these processes."""
+        """The words whose files have changed since, or that these processes can only write."""
         writing: list[str] = []
         for pid in processes:
             for link in glob(f"/proc/{pid}/fd/*"):
                 with suppress(OSError):  # it has just been closed
-                    if os.lstat(link).st_mode & stat.S_IWUSR:
+                    if os.lstat(link).st_mode & (stat.S_IRUSR | stat.S_IWUSR) == stat.S_IWUSR:
                         writing.append(link)
         held = _versions(writing)
         untouched = {word: versions - held for word, versions in self._before.items()}

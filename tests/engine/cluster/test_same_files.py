@@ -1,9 +1,13 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
+import os
+
 import pytest
 from live_rigs import ENDLESS, scenario, wait_for
 
+from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
+from gridsieve.plugins.identity import Writes
 
 pytestmark = pytest.mark.serial
 
@@ -93,3 +97,14 @@ def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening
     assert "log.txt" not in again.text and again.process.poll() is None
     operator.stop(first.out)
     first.ends(0, 1)
+
+
+@pytest.mark.parametrize(("mode", "is_output"), [("r", False), ("r+", False), ("a", True)])
+def test_an_unchanged_file_that_is_open_for_reading_is_data(tmp_path, monkeypatch, mode, is_output):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "mine.py").write_text(LOGGER.format(None))
+    (table := tmp_path / "table.db").write_text("gains")
+    control = '[control]\npolicy = "mine.py:Mine"\noptions = {table = "table.db"}\n'
+    writes = Writes(scenarios.loads(scenario(20) + control))
+    with table.open(mode):
+        assert writes.found([os.getpid()]) == ({"table.db"} if is_output else set())
