@@ -196,3 +196,13 @@ def test_a_false_isolation_that_is_reloaded_is_no_new_alarm(tmp_path):
     assert (verdict.false_isolations, verdict.false_alarms) == (4, 4)
     (case,) = Archive(run.path).cases([])
     assert streamed(case, 1) == judge_island(case)
+
+
+def test_a_chunks_history_knows_what_a_restarted_node_has_said(tmp_path, monkeypatch):
+    lie = {"attack": "constant", "share": 3.0}
+    events = event(50, "hijack", "i/0", until=60, **lie), event(100, "crash", "i/1", until=110)
+    run = calm(tmp_path / "run", *events, event(chunks.HISTORY, "hijack", "i/0", **lie), rounds=300)
+    (case,) = Archive(run.path).cases([])
+    whole = judge_island(case)
+    monkeypatch.setattr(chunks, "CELLS", 1)
+    assert judge_island(case) == whole
