@@ -180,9 +180,9 @@ def test_one_that_hangs_on_the_virtual_engine_is_named(shell, monkeypatch):
 @pytest.mark.serial
 @pytest.mark.parametrize("slowdown", [None, 1.0])
 def test_one_that_hangs_ends_a_live_run_that_has_no_end(shell, monkeypatch, slowdown):
-    def impatient(self, running, watch=Supervision._watch):
+    def impatient(self, *args, watch=Supervision._watch):
         self._part.wait_s = 5.0
-        watch(self, running)
+        watch(self, *args)
 
     monkeypatch.setattr(Supervision, "_watch", impatient)
     monkeypatch.chdir(shell.folder)

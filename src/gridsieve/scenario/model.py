@@ -12,6 +12,7 @@ from msgspec import Meta, Struct, field, structs
 from gridsieve.scenario import limits
 from gridsieve.scenario.attacks import Traits, traits
 from gridsieve.scenario.kinds import KINDS, Kind
+from gridsieve.scenario.limits import SEED
 
 # Bounds are enforced when a file is read. Each is finite, so NaN and infinity fail them too.
 Number = Annotated[float, Meta(ge=-limits.MAGNITUDE, le=limits.MAGNITUDE)]
@@ -417,7 +418,7 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     """What a scenario says about all of its islands."""
 
     name: str = "scenario"
-    seed: Annotated[int, Meta(ge=0, le=limits.SEED)] = 1
+    seed: Annotated[int, Meta(ge=0, le=SEED)] = 1
     rounds: Span = 1000
     open_ended: bool = False  # the run is meant to be stopped by hand; `rounds` is only its limit
     round_ms: Annotated[float, Meta(ge=0.01, le=60_000)] = 10.0
