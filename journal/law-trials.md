@@ -9,7 +9,7 @@ So each rule also ran on drawn sites of its own kind, and on the honest sites th
 |---|---|---|---|---|---|
 | [Wait on leaving a limit](bugs/a-converter-at-a-limit-steered-by-a-broken-sensor.md) | 300 with a bias at a limit | 37 | 25 | 0 | yes |
 | Wait at the limit too | the same | 37 | 25 | 42 | no |
-| [Lift in doubt](bugs/the-last-free-converter-has-a-broken-sensor.md) | 200 with one free converter | 73 | 48 | 0 | yes |
+| [Lift in doubt](bugs/the-last-free-converter-has-a-broken-sensor.md) | 200 with one free converter | 73 | 48 | 0 | no: it left a lasting overvoltage on other sites |
 | [The leans do not add](bugs/a-false-full-disk-holds-the-mean-off.md) | 400 with honest full disks | 15 | 0 | 0 | yes |
 | Shift less for an unconfirmed voltage | the same | 15 | 0 | 2 | no |
 | [News deepens a sag slowly](bugs/a-majoritys-messages-overload-a-converter.md) | 400 with a lying majority | 143 | 39 | 9 | yes |
