@@ -16,3 +16,5 @@ A row now counts only if that test fails within its own delay afterwards. Asking
 Another found that one missed poll, in a log stamped in whole seconds, paired rows of different instants. Rows within a tick now meet only those of a node with as many: `test_a_missed_poll_pairs_no_rows_of_different_instants`.
 
 Two nodes that each missed another poll had equal counts, and were still paired. A tick with fewer rows than those beside it is now paired with no other node's.
+
+Pairing only equal counts then lost every test of a node that is polled at half the rate, so only the rule on short ticks is left.

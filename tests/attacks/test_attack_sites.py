@@ -156,7 +156,7 @@ SITES = {
 # fmt: on
 MISSES = {
     "night, a dead ammeter": "nobody moves the voltage",
-    "night, a dead voltmeter": "by that sensor, the only free converter has no room to lift",
+    "night, a dead voltmeter": "nobody moves the voltage",
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell far from the free converters": "the haste ends where their urge has not begun",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",

@@ -109,3 +109,9 @@ def test_the_bursts_of_stealth_share_their_trials():
     whole = calls(STEALTH)
     bursts = calls(STEALTH | {"period": 10, "duty": 0.5})
     assert bursts.min() - whole.max() < 2 * (whole.min() - before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries only the first and last")
+def test_stealth_knows_a_limit_that_is_narrowest_in_its_middle_event():
+    events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 420, 750)]
+    assert proofs(run(events, f"{PLUG_INS}:Wary", 820)) == set()

@@ -83,3 +83,10 @@ class Pointing(Screened):
 class Tabled(Average):
     def judge(self, own, neighbor):
         assert own.round < self.options["rows"]
+
+
+class Wary(Average):
+    def judge(self, own, neighbor):
+        if 400 <= own.round < 500 and abs(neighbor.message.est_share - own.est_share) > 0.1:
+            return Finding(HIJACKED, "far off")
+        return None

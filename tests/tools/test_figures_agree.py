@@ -207,3 +207,9 @@ def test_thinning_changes_no_line_current_of_stepped_sensors(tmp_path):
     both = lines("whole").merge(lines("thinned", disk_budget_gb=1e-4), on=["round", "node", "to"])
     assert both["round"].nunique() < 4000 and both["round"].max() == 4999
     assert (both.current_pu_x != both.current_pu_y).mean() < 1e-3
+
+
+def test_a_later_faults_mark_detects_no_attack():
+    quiet = hijack("stealth", until=300, options={"timing": "steady", "readings": "edge"})
+    dead = {"at": 450, "do": "sensor", "nodes": ["a/2"], "sensor": "voltage", "fault": "dead"}
+    assert measure(run(site(quiet, dead))).delays == [None]

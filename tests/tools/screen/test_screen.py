@@ -217,6 +217,12 @@ def test_a_missed_poll_pairs_no_rows_of_different_instants(tmp_path, another):
     kept.drop(columns="round").to_parquet(tmp_path / "l.parquet", index=False)
     found = screen(grid, tmp_path / "l.parquet")
     assert not found.findings and found.line_samples > 100
+    slower = rows.query("round % 20 == 0 or round % 10 == 0 and node == 'i/a'").query(
+        "node != 'i/c'"
+    )
+    slower.drop(columns="round").to_parquet(tmp_path / "l.parquet", index=False)
+    found = screen(grid, tmp_path / "l.parquet")
+    assert not found.findings and found.line_samples > 10
 
 
 @pytest.mark.parametrize("every", [2, 7, 100])

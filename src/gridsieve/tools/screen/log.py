@@ -120,13 +120,13 @@ class Log:
 
     def _within_tick(self, rows: Array, seconds: Array, node: int) -> Array:
         """Rows of one time are one instant, unless they give a signal twice. Then they are spread
-        evenly over the clock's tick, and meet only those of a node that has as many. With fewer
-        than in the ticks beside it, a poll is missing, so they meet no other node's."""
+        evenly over the clock's tick. With fewer than in the ticks beside it, a poll is missing,
+        so they meet no other node's."""
         _, first, time, count = np.unique(seconds, True, True, True)
         given = (np.bincount(time, ~np.isnan(values[rows])) for values in self._logged.values())
         apart = np.any([counts > 1 for counts in given], axis=0)
         short = count < np.maximum(np.roll(count, 1), np.roll(count, -1))
-        phase = (1 + short * (node + 1)) / np.pi % 1  # which is no fraction of counts
+        phase = short * (node + 1) / np.pi % 1  # which is no fraction of counts
         places = np.arange(len(rows)) - first[time] + phase[time]
         return np.where(apart[time], places / count[time], 0.0)
 

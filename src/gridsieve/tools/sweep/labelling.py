@@ -7,6 +7,7 @@ A node's score of itself is positive while it is the attack's victim, though it 
 """
 
 import zlib
+from bisect import bisect_right, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -130,12 +131,17 @@ def _attacks(
             yield _Attack(key, node, nodes.index(victim), hit.round, until, told)
 
 
-def _deadlines(attacks: list[_Attack]) -> list[float]:
-    """Until when an alarm after an attack's end is for it: the island's quiet, or the next one."""
+def _deadlines(attacks: list[_Attack], hits: list[tuple[int, ArchivedHit]]) -> list[float]:
+    """Until when an alarm after an attack's end is for it: the quiet, or another cause."""
     deadlines, following = [], dict[tuple[int, int], float]()
+    faults: dict[int, list[float]] = defaultdict(lambda: [np.inf])
+    for node, hit in hits:
+        if hit.do == "sensor":
+            insort(faults[node], hit.round)
     for attack in reversed(attacks):
+        fault = faults[attack.node][bisect_right(faults[attack.node], attack.first)]
         key = attack.node, attack.victim
-        deadlines.append(min(attack.until + QUIET, following.get(key, np.inf)))
+        deadlines.append(min(attack.until + QUIET, following.get(key, np.inf), fault))
         following[key] = attack.first
     return deadlines[::-1]
 
@@ -151,7 +157,7 @@ def _add_island(
     graph = setting.graph
     delays: list[int | None] = [None] * len(attacks)
     worst = np.zeros((len(CAUSES), graph.size), np.int8)
-    sums, deadlines = [0] * 4, _deadlines(attacks)
+    sums, deadlines = [0] * 4, _deadlines(attacks, hits)
     for chunk in chunks.read(setting):
         rounds, new = chunk.rounds[chunk.new], chunk.new
         facts = chunk.bus_voltage, chunk.share, chunk.held, chunk.honest

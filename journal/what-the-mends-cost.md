@@ -1,0 +1,18 @@
+# What the mends since 0.4.0 cost
+
+8f5c3ec1 and 8759007d ran in turn, three times each, on an otherwise idle machine of 32 AMD EPYC cores. Each cell has all three runs, in their order.
+Tarnvale is `gridsieve run tarnvale --no-report`. The squall is `python -m bench squall --runs 1 --seed 5101 --rounds 1200`: 1,000 controllers in strict time on 12 cores.
+
+| | 8f5c3ec1 | 8759007d |
+|---|---|---|
+| live Tarnvale, µs of CPU for a controller's round | 95.1, 84.7, 81.9 | 80.7, 90.1, 96.4 |
+| virtual Tarnvale, the same | 12.5, 11.0, 12.8 | 12.1, 11.9, 14.4 |
+| live Tarnvale's folder, MB | 51.2, 51.1, 51.1 | 51.1, 51.2, 51.3 |
+| squall, µs | 131, 96.3, 101 | 103, 104, 117 |
+| squall, % of rounds missed | 9.53, 0.94, 1.28 | 1.52, 1.68, 3.17 |
+| squall, median rounds to isolation | 3, 1, 2 | 2, 2, 2 |
+| squall, p99 of those | 9.0, 6.7, 6.0 | 8.3, 9.3, 7.7 |
+| squall, conclusive runs | 2 | 3 |
+
+Tarnvale held in every run, with a median of 1 round to isolation.
+The new medians of CPU lie within the old ranges, so three runs show no cost. But every new squall was worse than the old code's two better ones, so a small one is not ruled out.
