@@ -32,6 +32,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
+- [A sweep lost a plug-in's random seed](a-sweep-lost-a-plug-ins-random-seed.md)
 - [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
@@ -47,6 +48,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
 - [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
+- [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
@@ -80,6 +82,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A cached loader was skipped in a live run if another method had its name](a-cached-loader-with-a-common-name.md)
 - [The members of a cell's enum lost their attributes in a live run](a-cells-enum-loses-its-attributes.md)
 - [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
+- [The running judge timed an isolation that `verify` did not](a-chunks-history-forgot-a-restarted-nodes-marks.md)
 - [After `%cd`, a class that used the user's own module could not run live](a-class-lost-its-module-after-chdir.md)
 - [From Python, a folder with a colon in its name was damaged](a-colon-in-a-folders-name-was-damage.md)
 - [A crash hid the CPU of a program below a script](a-crash-hid-a-wrapped-programs-cpu.md)
@@ -136,6 +139,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host that failed while a node restarted on a slow disk left the run inconclusive](a-host-that-failed-during-a-slow-restart-left-the-run-inconclusive.md)
 - [A host that gave up announced an isolation that no verdict had](a-host-that-gave-up-announced-what-no-verdict-had.md)
 - [A killed open-ended run gave 0 if a host had once left it](a-host-that-left-passed-for-a-stop.md)
+- [A killed open-ended run still gave 0 if the host that left was ahead](a-host-that-was-ahead-passed-for-the-last.md)
 - [A host that was replaced at a new address was never told](a-host-that-was-replaced-at-a-new-address-was-never-told.md)
 - [A host that rejoined after its last round took no `stop`](a-host-without-rounds-took-no-orders.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
@@ -183,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A plant that changed its folder lost the run](a-plant-that-changed-its-folder-lost-the-run.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
 - [A plug-in's file could not be loaded by a process with 1,024 open files](a-plug-in-with-many-open-files.md)
+- [A plug-in's lock hung a live start](a-plug-ins-lock-hung-a-live-start.md)
 - [A file that a plug-in had opened at import was closed in a live run](a-plug-ins-open-file-was-closed-in-a-live-run.md)
 - [`pv_battery` no longer found `PV+Battery`](a-plus-between-words-hid-a-heading.md)
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
@@ -270,7 +275,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep gave up after 2 minutes without a Dask worker](a-sweep-gave-up-on-queued-workers.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
-- [A sweep lost a plug-in's random seed](a-sweep-lost-a-plug-ins-random-seed.md)
 - [A sweep mixed two versions of a module in a far folder](a-sweep-missed-a-module-in-a-far-folder.md)
 - [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep needed `flock`, and any pool of workers needed `/dev/shm`](a-sweep-needed-locks-and-dev-shm.md)
@@ -281,6 +285,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A swing that touched a constant limit counted as a stir](a-swing-that-touched-a-limit-was-a-stir.md)
 - [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
 - [A table that contradicted its keys was read in silence](a-table-contradicts-its-keys-in-silence.md)
+- [A table in SQLite passed for a log](a-table-in-sqlite-passed-for-a-log.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [A test raced the end of a pause against a lie](a-test-raced-a-pauses-end-against-a-lie.md)
 - [A healthy, tiny converter on a heavy feeder was `faulty` for good](a-tiny-converter-doubted-itself.md)
@@ -298,6 +303,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
+- [An event whose sync outlasted the run was in `scenario.toml`](an-event-whose-sync-outlasted-the-run-was-listed.md)
 - [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
 - [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
 - [One island's FMU ran another island's model](an-fmu-ran-another-islands-model.md)
@@ -394,7 +400,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A degraded node moved its setpoint when its first commit landed](degraded-node-jumps-at-first-commit.md)
 - [Driven converters parted the true shares, or kept a bus outside its limits](driven-converters-part-the-shares.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
-- [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each reload of a false isolation was a new false alarm](each-reload-of-an-isolation-was-a-false-alarm.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
@@ -489,6 +494,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One bad bit in host 0's log left the run inconclusive, though a guest had the copy](host-0-did-not-fetch-its-bad-segment-again.md)
 - [Host 0 told of a break from after a stop, and then said `held`](host-0-told-news-from-after-a-stop.md)
 - [Hosts gave up on one whose start was still getting further](hosts-gave-up-on-a-slow-start.md)
+- [Two hosts kept each other waiting for a third that had died](hosts-kept-each-other-waiting-for-a-dead-one.md)
 - [Hosts ran different builds of a program](hosts-ran-different-builds-of-a-program.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
@@ -806,6 +812,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`verify` saw "no records" in a folder of logs](verify-saw-no-records-in-a-folder-of-logs.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
 - [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
+- [What a missed stop still does](what-a-missed-stop-still-does.md)
 - [The number of workers ignored a CPU quota](workers-ignore-a-cpu-quota.md)
 - [A plug-in that waited by yielding its core passed for one that other programs kept from it](yielding-plug-in-passes-for-no-core.md)
 - [A load profile that was 0 throughout the run erased the generation of its bus](zero-load-profile-erases-generation.md)

@@ -1,9 +1,14 @@
 # A sweep lost a plug-in's random seed
 
-A model that tested plants put `random.seed(1)` at the top of one. Runs repeated, but no two sweeps did, and none matched its `replay`.
+This is open. A model that tested plants put `random.seed(1)` at the top of one. Runs repeated, but no two sweeps did, and none matched its `replay`.
 
 **Cause.** A sweep loads the file once and forks each run, and Python seeds `random` anew in each fork.
 
-**Fix.** Once a file's top level has changed that generator's state, forks keep the state. Keeping it always would give an unseeded plug-in the same noise in every run of a sweep.
+**What failed.** Forks kept that generator's state once a file's top level had changed it. Another model found that a draw changes it too, as in `import rich.console`.
+All live controllers, and all runs of a sweep's worker, then drew the same numbers, which makes rates and error bars wrong without a word.
+After a true seed, live controllers drew alike while virtual ones differed. That is worse than a lost seed, so the fix was taken back before any release.
 
-**Test.** `test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random`.
+**Way around.** A `random.Random(1)` of the file's own keeps its state in forks.
+
+**Test.** `test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random` is expected to fail.
+`test_a_draw_at_the_top_of_a_file_does_not_make_the_runs_of_a_sweep_alike` failed with the fix.

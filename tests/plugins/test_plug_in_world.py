@@ -86,8 +86,10 @@ def test_so_has_each_run_of_a_sweep(shell, held):
         "import pandas",
         "LOG = open('log', 'w')",
         "import socket; SERVER = socket.create_server(('127.0.0.1', {port}))",
+        "import fcntl; LOCK = open('lock', 'a+'); fcntl.flock(LOCK, fcntl.LOCK_EX)",
+        "import fcntl; LOCK = open('lock', 'a+'); fcntl.lockf(LOCK, fcntl.LOCK_EX)",
     ],
-    ids=["library", "log", "port"],
+    ids=["library", "log", "port", "flock", "lockf"],
 )
 def test_live_controllers_share_one_load_of_a_file_where_they_can_or_must(shell, top):
     top = top.format(port=free_port()) + "; LOADER = os.getpid()"
@@ -96,11 +98,25 @@ def test_live_controllers_share_one_load_of_a_file_where_they_can_or_must(shell,
     assert len(set((shell.folder / "loaders").read_text().split())) == 1
 
 
-def test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random(shell):
+def first_draws(shell, top: str) -> set[str]:
+    """What the first node draws from ``random`` at its start, in a sweep of three runs."""
     draw = "site.index or print(random.random(), file=open('draws', 'a'), flush=True)"
-    write(shell, "import random; random.seed(1)", draw)
-    shell("sweep", *RUN[1:4], *RUN[5:], *CRASH, "--seeds", 2, "--workers", 1, "--no-figures")
-    assert set((shell.folder / "draws").read_text().split()) == {str(Random(1).random())}
+    write(shell, f"import random; {top}", draw)
+    shell("sweep", *RUN[1:4], *RUN[5:], *CRASH, "--seeds", 3, "--workers", 1, "--no-figures")
+    return set((shell.folder / "draws").read_text().split())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fork seeds random anew")
+def test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random(shell):
+    assert first_draws(shell, "random.seed(1)") == {str(Random(1).random())}
+
+
+def test_a_generator_of_the_files_own_keeps_its_seed(shell):
+    assert first_draws(shell, "random = random.Random(1)") == {str(Random(1).random())}
+
+
+def test_a_draw_at_the_top_of_a_file_does_not_make_the_runs_of_a_sweep_alike(shell):
+    assert len(first_draws(shell, "random.random()")) >= 3
 
 
 def test_a_plug_in_that_changes_its_folder_does_not_move_the_run(shell):

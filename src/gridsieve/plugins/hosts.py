@@ -7,6 +7,7 @@ interpreters, so it has only what is on disk. No file ever runs in the caller's 
 import gc
 import hashlib
 import os
+import re
 import stat
 import sys
 import threading
@@ -85,13 +86,26 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
 def share(spec: str) -> None:
     """Load a file for all later forks of this process, unless each must load it for itself.
 
-    Each cannot, if it takes something that only one process can have, such as a port.
+    Each cannot, if it takes something that only one process can have, such as a port or a lock.
     """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(be_silent) as helper:
-            is_shared = helper.call(_survives_a_fork, spec) or not _loads_again(spec)
+            is_shared = (
+                helper.call(_survives_a_fork, spec)
+                or helper.call(_holds_a_lock)
+                or not _loads_again(spec)
+            )
         if is_shared:
             load(spec, object)
+
+
+def _holds_a_lock() -> bool:
+    """An exclusive one on a file, for which a second load may wait without end."""
+    for entry in Path("/proc/self/fdinfo").iterdir():
+        with suppress(OSError):  # it has just been closed
+            if re.search(rb"\nlock:.* WRITE ", entry.read_bytes()):
+                return True
+    return False
 
 
 def _loads_again(spec: str) -> bool:

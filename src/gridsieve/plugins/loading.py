@@ -1,8 +1,6 @@
 """Finding a policy, an attack or a plant by name. Naming a plug-in's file runs it."""
 
 import hashlib
-import os
-import random
 import sys
 import traceback
 from functools import cache
@@ -111,18 +109,5 @@ def _run(path: Path) -> dict[str, Any]:
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
-    unseeded = random.getstate()
     exec(compile(path.read_bytes(), path, "exec"), vars(module))
-    if random.getstate() != unseeded:
-        _keep_random_in_forks()
     return vars(module)
-
-
-@cache
-def _keep_random_in_forks() -> None:
-    """Python seeds ``random`` anew in each fork, which would undo a file's own seed."""
-    kept: dict[str, Any] = {}
-    os.register_at_fork(
-        before=lambda: kept.update(state=random.getstate()),
-        after_in_child=lambda: random.setstate(kept["state"]),
-    )

@@ -440,7 +440,7 @@ def test_a_sync_counts_in_the_round_in_which_it_ends_while_time_stands_still(
 IMPATIENT = """
 from gridsieve.engine.live.supervision import Supervision
 watch = Supervision._watch
-Supervision._watch = lambda self, run: (setattr(self._part, "wait_s", 2), watch(self, run))
+Supervision._watch = lambda self, *run: (setattr(self._part, "wait_s", 2), watch(self, *run))
 """
 
 
