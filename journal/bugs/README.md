@@ -14,6 +14,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
+- [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
@@ -21,6 +22,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
 - [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
 - [The fresh start of a user's plant breaks `safe`](a-plants-fresh-start-breaks-safe.md)
+- [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
 - [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
@@ -59,11 +61,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Safe ends outlast the repair of a broken majority](safe-ends-outlast-a-repair.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
+- [The example program isolates a node whose sensor is mended](the-example-program-isolates-a-mended-node.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
+- [What a missed stop still does](what-a-missed-stop-still-does.md)
 
 ## Mended
 
@@ -160,7 +164,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Perfect firmware broke `caught` for lies that it was never shown](a-lie-that-was-never-shown-was-due.md)
 - [A live crash let a program shut down in order](a-live-crash-let-a-program-shut-down-in-order.md)
 - [A live node dropped a brief lie unread](a-live-node-drops-a-lie-unread.md)
-- [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [A live run needed what some containers lack](a-live-run-needed-what-containers-lack.md)
@@ -193,7 +196,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [A profile that was added after `expand` erased a bus's generation](a-profile-erased-an-expanded-buss-generation.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
-- [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
 - [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
 - [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)
 - [A program on Dask ran in the worker's folder](a-program-on-dask-ran-in-another-folder.md)
@@ -812,7 +814,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`verify` saw "no records" in a folder of logs](verify-saw-no-records-in-a-folder-of-logs.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
 - [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
-- [What a missed stop still does](what-a-missed-stop-still-does.md)
 - [The number of workers ignored a CPU quota](workers-ignore-a-cpu-quota.md)
 - [A plug-in that waited by yielding its core passed for one that other programs kept from it](yielding-plug-in-passes-for-no-core.md)
 - [A load profile that was 0 throughout the run erased the generation of its bus](zero-load-profile-erases-generation.md)

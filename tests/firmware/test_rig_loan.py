@@ -363,3 +363,17 @@ def test_a_rig_with_slow_writes_sets_the_pace(shell, gateway):
     gateway.hold = lambda request: time.sleep(0.4 * (request[7] == WRITE))
     said = shell.start(*gateway.drive, "--rounds=20", "--slowdown=10").communicate()[1]
     assert "the way to the rig needs --slowdown" in said
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is timed in a virtual run first")
+def test_a_rigs_policy_is_made_once_for_each_node(shell, gateway):
+    (shell.folder / "mine.py").write_text(
+        "import os\nfrom gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
+        "    def steer(self, own, message):\n"
+        "        open(f'seen-{self.site.index}-{os.getpid()}', 'w').close()\n"
+        "        return super().steer(own, message)\n"
+    )
+    with shell.start(*gateway.drive, "--rounds=100", "--policy=mine.py:Mine") as run:
+        run.communicate()
+    assert len(list(shell.folder.glob("seen-0-*"))) == 1

@@ -203,3 +203,34 @@ def test_a_gap_is_not_taken_for_its_trust_in_a_broken_sensor(tmp_path, gap):
     fault = {"do": "sensor", "sensor": "current", "fault": "bias", "size": 0.3}
     events = [{"at": 250, "nodes": ["isle/2"], **fault}, {"at": 320, **gap}]
     assert example(tmp_path, event=events, rounds=450).verdict.promises["caught"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fault's strikes count as a lie's")
+def test_the_example_isolates_no_node_whose_sensor_is_mended(tmp_path):
+    fault = {"at": 250, "until": 300, "do": "sensor", "sensor": "current", "fault": "bias"}
+    for node in "024":
+        (folder := tmp_path / node).mkdir()
+        done = example(folder, event=[fault | {"size": 0.4, "nodes": [f"isle/{node}"]}])
+        assert not done.verdict.false_isolations
+
+
+def test_its_node_leaves_out_no_honest_neighbor_after_a_crash(tmp_path):
+    crash = {"at": 240, "until": 330, "do": "crash", "nodes": ["isle/1"]}
+    assert set(example(tmp_path, event=[crash]).frame("verdicts").verdict) == {"stale", "trusted"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrapper is watched")
+def test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run(shell):
+    """It works for a while first, so that its wrapper is asleep when the run looks."""
+    (shell.folder / "fw.py").write_text(
+        "import sys, time\ninput(); print('ready', flush=True)\n"
+        "for line in sys.stdin:\n"
+        "    words = line.split(); print(words[0], words[2], flush=True)\n"
+        "    end = time.monotonic() + 0.7\n"
+        "    while words[0] == '99': assert time.monotonic() < end\n"
+    )
+    (shell.folder / "s.toml").write_text(
+        'rounds = 100\n[[island]]\nname = "i"\ncontrollers = 4\n[[program]]\nnodes = ["i/0"]\n'
+        f'command = ["sh", "-c", "{sys.executable} fw.py; exit $?"]\n'
+    )
+    shell("run", "s.toml", "--engine", "virtual", "--no-report", "--out", "o", expect=3)

@@ -1,0 +1,6 @@
+# The example program isolates a node whose sensor is mended
+
+**Open.** A model that tested the connectors found this, in 0.4.0 too. 12 of its 90 drawn runs with `examples/firmware/screening.c` had a false isolation, and the verdict rightly said so.
+
+The program counts strikes for a broken sensor and for a lie together. After a repair the readings are sound while the estimate is still off, so the old strikes isolate the node at once.
+No mend was tried. The expected failure is `test_the_example_isolates_no_node_whose_sensor_is_mended`.
