@@ -10,3 +10,6 @@ Found by a model that tested the fix which lets no stop take back a round. It wa
 
 The run can still be longer than `stop` says, by what the cut-off host was ahead when the order was due. An order is due 0.6 s after it is given, and a host that catches up runs 120 rounds in that time.
 In two seeds of a campaign of faults that added 90 and 100 rounds. The plant had ended, an event fell in them, and the runs were inconclusive.
+
+This mend could take back confirmed rounds, as a live test showed once: `stop` said 361, and the run had 360. A host names its end when it hears the order, and one that is then held up is short of that end when the order is due.
+A host that obeyed now counts for as much as the order's lead beyond that. `test_a_host_that_was_held_up_after_it_obeyed_keeps_the_rounds_that_it_confirmed` forces the timing.

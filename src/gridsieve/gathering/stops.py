@@ -9,6 +9,8 @@ from gridsieve.judge.hosts import round_at
 from gridsieve.records.info import ON_TIME, Cell
 from gridsieve.records.segment import Segment, SegmentKey
 
+_LONGEST_LEAD = 60  # rounds between an order and the round in which it is due
+
 
 def together(cells: list[Cell]) -> list[list[int]]:
     """The hosts that an order ends in one round: a cell's, and all in strict time at one pace."""
@@ -28,7 +30,9 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
             return due
         own = (one for one in found.telling if (one.key.host, one.key.incarnation) == life)
         clock = Cell([], paces=[ON_TIME, *(pace for one in own for pace in one.paces)])
-        return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)))
+        # One that obeyed had named its end a lead ahead, and may have been held up on the way.
+        lead = _LONGEST_LEAD if end.stop_round else 0
+        return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)) + lead)
 
     ran = (end for end in ends if end.rounds > end.key.incarnation)
     return max((min(end.rounds, position(end)) for end in ran), default=0)

@@ -142,5 +142,5 @@ def _awaited(traces: Records, rounds: int) -> NDArray[Any]:
     marks = marks[keys[marks].argsort()]
     following = keys[marks].searchsorted(keys + rounds)
     is_told = following < keys[marks].searchsorted(keys + _SETTLED_ROUNDS, "right")
-    since = np.append(traces["checksum"][marks], NEVER)[following]
+    since = np.append(traces["checksum"][marks].astype(np.int64), NEVER)[following]
     return np.asarray(is_told & (since + CLOCK_SKEW_ROUNDS <= traces["round"]))
