@@ -167,3 +167,12 @@ def test_a_checkpoint_can_call_nothing_outside_the_judge(tmp_path):
     with pytest.raises(pickle.UnpicklingError):
         progress.loads(pickle.dumps(Call()), None)
     assert not (tmp_path / "made").exists()
+
+
+def test_nor_can_it_alter_the_judges_of_other_runs(monkeypatch):
+    monkeypatch.setattr(Coverage, "see", see := Coverage.see)
+    named = b"cgridsieve.judge.assumptions\nCoverage\n"
+    change = pickle.dumps((None, {"see": 0}), 2)[2:-1] + pickle.BUILD
+    with pytest.raises(pickle.UnpicklingError):
+        progress.loads(named + change + pickle.STOP, None)
+    assert Coverage.see is see
