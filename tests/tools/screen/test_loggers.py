@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 
 from gridsieve.errors import InputError
-from gridsieve.tools.screen import screen
+from gridsieve.tools.screen import describe, screen
 
 NAMES = ["PV (east)", "ac_to_dc", "car share"]
 KW, OHM, SETPOINT, ROWS = np.array([50, 25, 30]), 0.06, 388.0, 600
@@ -151,3 +151,13 @@ def test_a_column_that_never_moves_does_not_excuse_itself(log, tmp_path, what, u
     del log[1, what]
     log[1, f"{what} ({unit})"] = value
     assert spans(screened(log, tmp_path)) == [("s/b", "0", "599")]
+
+
+def test_a_line_whose_ends_are_never_logged_together_is_listed_as_unchecked(log, tmp_path):
+    for near, far in [(0, 1), (1, 2)]:
+        log[near, f"to {NAMES[far]} current"] = (log[near, "voltage"] - log[far, "voltage"]) / OHM
+    assert not screened(log, tmp_path).unchecked_lines
+    late = log[[2]].set_axis(log.index + 0.013)
+    found = screened(pd.concat([log[[0, 1]], late]).sort_index(), tmp_path)
+    assert found.line_samples and found.unchecked_lines == ["s/b to s/c"]
+    assert "did not check the current from s/b to s/c" in describe(found)

@@ -56,6 +56,7 @@ class Screening(Struct):
     line_samples: int = 0  # and against Ohm's law
     unchecked: list[str] = []  # nodes that neither test reached
     unchecked_currents: list[str] = []  # converters that only the lines' test reached
+    unchecked_lines: list[str] = []  # whose logged current was never held against Ohm's law
 
     @property
     def exit_code(self) -> int:
@@ -105,6 +106,11 @@ def describe(result: Screening) -> str:
         )
     if result.unchecked_currents:
         lines.append(f"No droop line checked the currents of {listed(result.unchecked_currents)}.")
+    if result.unchecked_lines:
+        lines.append(
+            f"Ohm's law did not check the current from {listed(result.unchecked_lines)}. "
+            "It must flow at a time at which both ends' voltages are logged."
+        )
     return "\n".join(lines)
 
 
@@ -178,7 +184,9 @@ class _IslandScreen:
         bare = [node for node in range(len(self._island.converters)) if node not in checked]
         checked |= {node for (node, _), unsound_at in failed.items() if unsound_at}
         misses, opponents = [], defaultdict(set)
-        for near, far, at, is_missed in self._line_tests(voltages):
+        untested = {signal for signal in self._series if signal.to}
+        for line, near, far, at, is_missed in self._line_tests(voltages):
+            untested.discard(line)
             result.line_samples += 1
             checked |= {near, far}
             if is_missed:
@@ -197,6 +205,7 @@ class _IslandScreen:
             result.findings += self._spells(node, test, others_at)
         result.unchecked_currents += [names[node] for node in bare if node in checked]
         result.unchecked += [name for node, name in enumerate(names) if node not in checked]
+        result.unchecked_lines += [f"{line.node} to {line.to}" for line in sorted(untested)]
         return result
 
     def _around(self, times: Iterable[int]) -> Array:
@@ -256,14 +265,14 @@ class _IslandScreen:
             unsound &= _near(unsound, 1, 1) > 1
         return np.asarray(times[unsound])
 
-    def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
-        """Both ends, the time, and whether the readings miss Ohm's law."""
+    def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[Signal, int, int, int, bool]]:
+        """A line's current, both ends, the time, and whether the readings miss Ohm's law."""
         island = self._island
         for site, bus in zip(self._sites, island.node_buses, strict=True):
             near, mine = site.index, site.make.accuracy
             ends = [f"{island.name}/{line.to}" for line in lines_at(island, bus)]
             for place, (line, to) in enumerate(zip(site.grid.feeders[near], ends, strict=True)):
-                currents = self._values(Signal(site.name, "current", to))
+                currents = self._values(signal := Signal(site.name, "current", to))
                 slack = self._inductive_drops(site, place, voltages[near], currents)
                 for far in line.ends if ends.count(to) == 1 else ():
                     theirs, ohms = site.grid.make(far).accuracy, line.resistance
@@ -276,7 +285,7 @@ class _IslandScreen:
                     ):
                         if flows(mine, current):
                             room += ohm_room(mine, theirs, ohms, current, here, there)
-                            yield near, far, at, abs(here - ohms * current - there) > room
+                            yield signal, near, far, at, abs(here - ohms * current - there) > room
 
     def _inductive_drops(self, site: Site, place: int, voltage: Array, currents: Array) -> Array:
         """The most that a line's inductance may add to its drop. That shows in the next sample."""
