@@ -75,6 +75,7 @@ def test_an_energy_is_that_of_one_row(site):
         *("current_a", "Charge (Ah)", "T (°C)", "Gas [therm]", "Fuel (gal/h)", "Load [foo]"),
         *("Load (kX)", "P (0.1 kW)", "P (kW x100)", "PV (kW/kWp)", "Load (\u5343\u74e6)"),
         *("Last in Kilowattstunden", "Carga (kilovatios)", "Charge (mégawatts)", "I (ampères)"),
+        *("Load (amp hours)", "Load (thousands)", "Load (thousands of kW)", "kW in tenths"),
     ],
 )
 def test_a_unit_that_is_no_power_or_is_unknown_is_not_taken_for_kilowatts(site, heading):
@@ -228,3 +229,14 @@ def test_a_column_of_units_counts_for_a_line_s_length(site):
     with pytest.raises(InputError, match="'Length' is in m, and length_km is not"):
         site.build(files, lines={"file": "l.csv", "length_km": "Length"})
     assert ohms(site.build(files, lines={"file": "l.csv", "length_m": "Length"})) == [0.08, 0.09]
+
+
+@pytest.mark.parametrize("heading", ["shop (kW)", "Shop[kW]", "shop_kw", "shop kW"])
+def test_a_buss_heading_may_end_in_its_unit(site, heading):
+    assert followed(site, table(f"time,{heading}", HOURS)) == DAY and not site.notes
+
+
+@pytest.mark.parametrize("heading", ["shop W", "shop (A)", "shop hp", "shop min", "shop (north)"])
+def test_but_any_other_end_makes_it_another_name(site, heading):
+    with pytest.raises(InputError, match="unknown bus"):
+        site.day(table(f"time,{heading}", HOURS), **KW)

@@ -15,7 +15,7 @@ from gridsieve.scenario import draw, limits
 from gridsieve.scenario.generate import nominal_kw
 from gridsieve.scenario.model import Island, Profile, Series, Settings
 from gridsieve.scenario.place import Place, named_file, shown
-from gridsieve.scenario.tables import generation, steps, times
+from gridsieve.scenario.tables import generation, steps, times, units
 from gridsieve.scenario.tables.cells import find, listed, plain, speller
 from gridsieve.scenario.tables.quantities import Quantities
 from gridsieve.scenario.tables.table import Table
@@ -197,11 +197,15 @@ class _Reader:
             own = times.columns(cells)  # a title too may begin with an empty cell
             found.append(bool(own) and (1 if cells[own[0]] else _NEARLY))
         if not self._profile.columns and self._profile.bus_column is None:
-            found.append(any(map(self._is_bus, cells)))
+            found.append(any(map(self._bus_in, cells)))
         return sum(found) / len(found)
 
-    def _is_bus(self, heading: str) -> bool:
-        return self._spelled(heading) in self._by_name or plain(heading) == _EVERY_BUS
+    def _bus_in(self, heading: str) -> str | None:
+        """The name that a heading is, or begins with if the rest is a unit."""
+        for name in heading, *units.without(heading):
+            if self._spelled(name) in self._by_name or plain(name) == _EVERY_BUS:
+                return name
+        return None
 
     def _time_columns(self) -> list[int]:
         table, profile = self._table, self._profile
@@ -247,10 +251,11 @@ class _Reader:
         columns = {bus: [table.column(heading) for heading in each] for bus, each in lists.items()}
         for at, heading in enumerate(() if lists else table.headings):
             free = heading and at not in self._own and at not in self._ignored
-            if free and (self._is_bus(heading) or table.has_numbers(at)):
-                if heading in columns:
-                    raise table.place.error(f"the header has the column {shown(heading)} twice")
-                columns[heading] = [at]
+            known = self._bus_in(heading)
+            if free and (known == heading or table.has_numbers(at)):
+                if (name := known or heading) in columns:
+                    raise table.place.error(f"the header has the column {shown(name)} twice")
+                columns[name] = [at]
         quantities = [at for each in columns.values() for at in each]
         table.take_units(quantities, self._own, bool(profile.step_s))
         if profile.step_s:

@@ -26,6 +26,7 @@ _PREFIXES = {
     "centi": 0.01, "milli": 1e-3, "u": 1e-6, "μ": 1e-6, "micro": 1e-6, "n": 1e-9, "nano": 1e-9,
 }  # fmt: skip
 _LARGE, _SIDE = "[kmg]|kilo|mega|giga|milli", "(p|peak|ac|dc|el?|th)?"
+_MULTIPLES = "(hundred|thousand|million)(th)?s|tenths"
 _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each takes, and its names
     (_LARGE, f"w{_SIDE}|watts?|va", "power", 1e-3),
     (_LARGE, f"(wh|whr|vah){_SIDE}|watthours?", "energy", 1e-3),
@@ -51,6 +52,7 @@ _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each tak
     ("k|kilo", "hz|hertz", "frequency", 1),
     (_LARGE, "varh?s?", "other", 1),
     ("k", "ah|pa", "other", 1),
+    ("kilo|milli", f"amp(ere)?(hr|hour)s?|{_MULTIPLES}", "other", 1),
     ("", "hp|bhp|horsepower|ps|tons?|tr|therms?|mmbtu|mbh|mah|m?bar|psi|lux|rpm|yd", "other", 1),
     ("", r"°\w?|deg[cf]?|(m|ft)[23]|sq(m|ft)", "other", 1),
     (_LARGE, r"(méga)?watt(s|stund|heur|or|uur|tim)\w*|vatios?|ampères?|calories?", "other", 1),
@@ -79,6 +81,7 @@ _COULD_BE = {
     **dict.fromkeys(_INDUCTANCES, _INDUCTANCES),
     **dict.fromkeys(_RESISTANCES[:2], _RESISTANCES),
 }
+_OF_A_LOAD = ("power", "energy", "fraction")
 _LIKE_POWER = ("power", "energy", "current", "fraction", "voltage", "frequency", "other")
 _RESPELLINGS = {  # in this order
     r"(?i:(pea|[bt]an|[rp]ac|stac|par|bloc|truc)k)(?=W)": r"\g<0> ",  # no kW in PeakW
@@ -90,6 +93,7 @@ _RESPELLINGS = {  # in this order
     "(?<=W)[ ·*]?\u0447": "h",
     r"(?i)\b(kilo|mega|giga|milli|micro|[km](?=.(w|va|ohms?)\b))[ -]": r"\1",
     r"(?i)\b([kmg]?w|\w*watt)[ ·*.-](h|hr|hours?)\b": r"\1\2",
+    r"(?i)(amp|ampere)[ -](?=(hr|hour)s?\b)": r"\1",
     r"(?i)(\b[km]?(wh?|va)\b.*) per[ -]unit\b": r"\1",  # for each of several devices
     r"(?i)\bp\.? ?u\b\.?|\bper[ -]unit\b": "pu",
     r"(?i)\bper cent": "percent",
@@ -120,6 +124,7 @@ _END = re.compile(rf"(?i)(\W+({_QUALIFIER}))*\W*([(\[].*)?$")
 _BRACKET = r"(?i)[(\[](?!(?:{})\b)\w[^()\[\]]*[)\]]"  # that begins with none of these words
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
     r"(?i)[(\[](0[.,]0*1|1,?000|1e-?\d+) ?[km]?w|(?<![a-z\d])[x\u00d7] ?10+\b|wh? ?[*/] ?10+\b"
+    rf"|\b({_MULTIPLES})\b"
 )
 _LIKE_A_SYMBOL = re.compile(
     r"\[(?![A-Z][a-z]{3})[^\W\d_]{2,}\]"
@@ -132,6 +137,14 @@ def named(text: str, meant: Quantity = "other") -> Unit | None:
     """The unit that a text is, as a whole."""
     words = _respelled(text, meant).strip("()[] ")
     return next((unit for unit, *span in _terms(words) if span == [0, len(words)]), None)
+
+
+def without(heading: str) -> Iterator[str]:
+    """What is left of a load's heading when the unit that it states is taken off its end."""
+    for gap in re.finditer(r"[\s_]+(?!\w$)|(?<![\s_])(?=[(\[])", heading):  # "roof W" is a name
+        unit = named(heading[gap.end() :])
+        if unit and unit.quantity in _OF_A_LOAD and unit == stated(heading, "power"):
+            yield heading[: gap.start()]
 
 
 def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None:
