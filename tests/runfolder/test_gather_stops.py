@@ -139,8 +139,10 @@ def test_nor_did_one_that_was_ahead_of_a_cell_that_ran_on(tmp_path, end):
     assert history.info(endless).asked_to_stop == (end is not None)
 
 
-def test_a_host_that_was_held_up_after_it_obeyed_keeps_the_rounds_that_it_confirmed(tmp_path):
-    behind, confirming = host(0, range(25), end="asked"), host(1, range(100), end="asked")
-    behind[-1].stop_round = confirming[-1].stop_round = 2000
-    confirming[0].paces = [Pace(0, 0.0, 195.0), Pace(10, 19.500001, 1.0)]  # so in round 60 by then
+@pytest.mark.parametrize("end", ["asked", None])
+def test_a_host_that_was_held_up_after_it_obeyed_keeps_the_rounds_that_it_confirmed(tmp_path, end):
+    behind, confirming = host(0, range(25), end="asked"), host(1, range(100), end=end)
+    for last in [behind[-1], confirming[-1]] if end else [behind[-1]]:
+        last.stop_round, last.stop_end = 2000, 100  # short rounds make for a long lead
+    confirming[0].paces = [Pace(0, 0.0, 199.0), Pace(10, 19.900001, 1.0)]  # so in round 20 by then
     assert gathered(tmp_path, behind + confirming).rounds_run == 100

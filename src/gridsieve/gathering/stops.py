@@ -9,8 +9,6 @@ from gridsieve.judge.hosts import round_at
 from gridsieve.records.info import ON_TIME, Cell
 from gridsieve.records.segment import Segment, SegmentKey
 
-_LONGEST_LEAD = 60  # rounds between an order and the round in which it is due
-
 
 def together(cells: list[Cell]) -> list[list[int]]:
     """The hosts that an order ends in one round: a cell's, and all in strict time at one pace."""
@@ -22,7 +20,10 @@ def together(cells: list[Cell]) -> list[list[int]]:
 
 
 def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> int:
-    """How far any of these starts had got when the wall clock had this round due."""
+    """How far any of these starts had got when the wall clock had this round due.
+
+    The end that was confirmed counts as reached, though a host may have been held up on its way.
+    """
 
     def position(end: Segment) -> int:
         life = end.key.host, end.key.incarnation
@@ -30,12 +31,11 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
             return due
         own = (one for one in found.telling if (one.key.host, one.key.incarnation) == life)
         clock = Cell([], paces=[ON_TIME, *(pace for one in own for pace in one.paces)])
-        # One that obeyed had named its end a lead ahead, and may have been held up on the way.
-        lead = _LONGEST_LEAD if end.stop_round else 0
-        return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)) + lead)
+        return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)))
 
     ran = (end for end in ends if end.rounds > end.key.incarnation)
-    return max((min(end.rounds, position(end)) for end in ran), default=0)
+    confirmed = max(end.stop_end for end in ends)
+    return max((min(end.rounds, max(position(end), confirmed)) for end in ran), default=0)
 
 
 def stop_of(
@@ -64,7 +64,7 @@ def _obeyed(ends: list[Segment], reach: Callable[[int], int]) -> Iterator[int]:
     replaced by then speaks for no host.
 
     A host that is behind its cell obeys in a round that the others may have run before the order
-    was given. So the cell ends no sooner than where any host was when the order was due.
+    was given. So the cell ends no sooner than any host had ``reached`` by then.
     """
     starts = [one.key for one in ends]
     stopped = [

@@ -28,6 +28,8 @@ class Stop(Struct, frozen=True, order=True):
     end: End
     failure: str = ""
     failed_round: int = 0  # the first that the failure may have affected
+    host: int = -1  # on which it was given
+    confirmed: int = 0  # the first round that the cell of that host is not to run, as it answered
 
 
 class EventId(Struct, frozen=True, order=True, array_like=True):

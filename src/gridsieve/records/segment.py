@@ -147,4 +147,5 @@ class Segment(Struct, omit_defaults=True):
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
     stopped: bool = False  # and if that was because the whole run was ordered to end there
-    stop_round: int = 0  # of that order, by the wall clock: no host had got so far by then
+    stop_round: int = 0  # in which that order was given, by the wall clock
+    stop_end: int = 0  # of this host's cell, as far as it knows that to have been confirmed

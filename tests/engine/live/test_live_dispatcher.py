@@ -172,10 +172,19 @@ def test_one_machine_withdraws_an_event_whose_sync_outlasts_its_rounds(tmp_path,
     assert not any(call.args for call in recorder.add.call_args_list)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the wall clock's round")
 def test_news_from_after_the_stop_of_a_cell_that_is_behind_is_void(tmp_path):
     shared = attach_workers(own := dispatcher(tmp_path, 0, spread=True))
     own.stop("asked")
     shared.set_end(250)
     own.detach()
     assert own.is_after_the_stop(970, "isle-1")
+
+
+@pytest.mark.parametrize(("origin", "confirmed"), [(0, 1250), (-1, 0)])
+def test_a_host_that_hears_late_logs_when_the_stop_was_given_and_what_it_said(
+    tmp_path, origin, confirmed
+):
+    attach_workers(own := dispatcher(tmp_path, 1, spread=True))
+    own.hear(Stop(4051, "asked", host=origin, confirmed=1250))
+    own.log_stop(recorder := Mock())
+    recorder.add_stop.assert_called_once_with(4002, confirmed)

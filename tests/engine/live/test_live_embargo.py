@@ -18,6 +18,13 @@ from gridsieve.engine.live.dispatcher import Dispatcher
 Dispatcher.end = lambda self, round, end=Dispatcher.end: max(end(self, round), 500)
 """
 
+SWAPS_NO_ORDERS = """
+from gridsieve.engine.live.orderbook import OrderBook
+OrderBook.take = lambda *_: None
+OrderBook.owes = lambda *_: False
+OrderBook.has_a_stop = lambda *_: True
+"""
+
 CUT_OFF = """
 import os
 from gridsieve.engine.cluster.client import Client
@@ -134,7 +141,6 @@ def test_host_0_tells_nothing_from_after_a_stop_that_another_host_missed(part, w
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot know of the stop in time")
 def test_nor_does_the_feed_of_the_host_that_missed_it(part, write, tmp_path):
     write(scenario(ENDLESS, hijack(400, "isle-1/1"), islands=2))
     (tmp_path / "sitecustomize.py").write_text(HEARS_A_STOP_LATE)
@@ -146,18 +152,61 @@ def test_nor_does_the_feed_of_the_host_that_missed_it(part, write, tmp_path):
     assert '"isolation"' not in (tmp_path / "feed.jsonl").read_text()
 
 
+def outlive(part, folder, end):
+    """Host 1 is cut off until host 0 has come to its ``end``."""
+    (folder / "sitecustomize.py").write_text(CUT_OFF)
+    first, second = (part(at, 2, "--wait", 9, env={"PYTHONPATH": str(folder)}) for at in (0, 1))
+    second.says("started")
+    first.reach(1)
+    (cut := folder / "cut").touch()
+    second.signal_all(signal.SIGSTOP)  # which silences its heartbeats too
+    end(first)
+    first.process.wait(120)
+    cut.unlink()
+    second.signal_all(signal.SIGCONT)
+    return first, second
+
+
+@pytest.mark.serial
+def test_a_host_runs_on_if_the_others_were_killed_while_it_was_cut_off(part, write, tmp_path):
+    write(scenario(ENDLESS, islands=2))
+    first, second = outlive(part, tmp_path, lambda first: first.kill())
+    later, own = first.round() + 150, [second.out / "host-1"]
+    wait_for(lambda: any(one.outline().rounds > later for one in log.index(own).values()))
+
+
 @pytest.mark.serial
 @pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="no host is left to tell it")
 def test_a_stop_ends_a_host_that_was_cut_off_until_the_others_had_ended(part, write, tmp_path):
     write(scenario(ENDLESS, islands=2))
+    first, second = outlive(part, tmp_path, lambda first: stop_alone(first.out))
+    first.ends(0, 3)
+    assert second.process.wait(12) in (0, 3)
+
+
+@pytest.mark.serial
+def test_a_backup_that_takes_a_segment_tells_of_the_stop(part, write, tmp_path):
+    """Else its answer may free news from after the stop before the order itself has come."""
+    write(scenario(ENDLESS, islands=2))
+    (tmp_path / "sitecustomize.py").write_text(SWAPS_NO_ORDERS)
+    first, second = (part(at, 2, env={"PYTHONPATH": str(tmp_path)}) for at in (0, 1))
+    second.says("started")
+    first.reach(1)
+    operator.stop(first.out)
+    assert second.process.wait(30) == 0
+
+
+@pytest.mark.serial
+def test_host_0_tells_what_counts_of_the_rounds_after_a_stop_that_failed(part, write, tmp_path):
+    write(scenario(ENDLESS, hijack(300, "isle-0/1"), islands=2))
     (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
-    first, second = (part(at, 2, "--wait", 9, env={"PYTHONPATH": str(tmp_path)}) for at in (0, 1))
+    options = {"env": {"PYTHONPATH": str(tmp_path)}}
+    first, second = (part(at, 2, "--slowdown", 1, **options) for at in (0, 1))
     second.says("started")
     first.reach(1)
     (cut := tmp_path / "cut").touch()
-    second.signal_all(signal.SIGSTOP)  # which silences its heartbeats too
-    stop_alone(first.out)
-    first.ends(0, 3)
+    stop_alone(second.out)
+    first.reach(350)
     cut.unlink()
-    second.signal_all(signal.SIGCONT)
-    assert second.process.wait(12) in (0, 3)
+    first.ends(0, 3)
+    assert first.isolations() and "isle-0/1 isolated by" in first.text

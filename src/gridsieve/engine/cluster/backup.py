@@ -26,6 +26,7 @@ from gridsieve.engine.cluster.replication import CONNECTIONS, Replication, Targe
 from gridsieve.engine.cluster.saved import of_rounds
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.recorder import SEGMENT_S
+from gridsieve.records.orders import Stop
 from gridsieve.records.segment import SegmentKey
 
 _PATIENCE_S = 3 * SEGMENT_S  # so that a packet or two may be lost
@@ -40,6 +41,7 @@ class Backup:
         self, caller: Caller, held: HostLog, candidates: list[int], preferred: Callable[[], Target]
     ) -> None:
         self.latest_start = 0  # of this host, as far as its backups know
+        self.hear: Callable[[Stop], None] = lambda _: None
         self._here = caller.hosts.here
         self._held = held
         self._prefer = preferred
@@ -105,6 +107,8 @@ class Backup:
 
     async def _send(self, client: Client, task: Task) -> None:
         def answered(stored: Stored) -> None:
+            if stored.stop:
+                self.hear(stored.stop)
             with self._held.changed:
                 self.latest_start = max(self.latest_start, stored.latest_start)
                 self._state.answered(task.host)

@@ -125,6 +125,7 @@ class Put(_Tagged):
 
 class Stored(_Tagged):
     latest_start: int  # of the asker, among the segments that this host holds
+    stop: Stop | None = None  # so that the asker has it before it tells what those segments say
 
 
 class Listen(_Tagged):

@@ -127,6 +127,7 @@ class Cluster(Peers):
         self._relay = Relay(self._caller, dispatcher)
         self._start(self._relay.run(), self._exits)
         self._server = Server(self._loop, self._caller, held, self._answer, dispatcher.move)
+        self._server.stop = lambda: dispatcher.book.stop
         self._exits.callback(self._server.close)
         if not self._past.judged:  # parts that it started would pass for a run that goes on
             interrupts.checks.append(lambda: self._tend(self._terms is not None))
@@ -211,6 +212,7 @@ class Cluster(Peers):
             return (int(host), int(incarnation)) if heard else (backups[0], 0)
 
         self._backup = Backup(self._caller, self._held, backups, target)
+        self._backup.hear = self._dispatcher.hear
         self._start(self._backup.run(), self._exits)
         for host in part.layout.peers(part.host):
             if part.host in (candidates := part.layout.backups(host)) and len(candidates) > 1:

@@ -42,6 +42,7 @@ from gridsieve.engine.cluster.saved import OPTIONS, of_rounds
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.errors import InputError
 from gridsieve.records.mark import difference
+from gridsieve.records.orders import Stop
 from gridsieve.system.interrupts import Interrupts
 
 LONG_POLL_S = 1.0
@@ -69,6 +70,7 @@ class Server:
         self.relieved_by: dict[int, Relieve] = {}
         self.left: set[int] = set()
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
+        self.stop: Callable[[], Stop | None] = lambda: None
         self._is_dismissed = False
         self._is_for_host_0: bool | None = None
         self._has_left_vote: Callable[[], bool] = bool
@@ -225,7 +227,7 @@ class Server:
             case Put():
                 keys = held.add(request.frames)
                 await synced(held, keys if request.synced else [])
-                return Stored(held.latest_start(hello.host))
+                return Stored(held.latest_start(hello.host), self.stop())
             case Tail(after):
                 keys = await until(held.changed, lambda: of_rounds(held.after(after)), LONG_POLL_S)
                 return Frames(await asyncio.to_thread(held.frames, keys))

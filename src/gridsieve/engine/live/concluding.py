@@ -30,6 +30,7 @@ def give_verdict(
     """
     try:
         found = verdicts.conclusion = conclude(out, scenario, judges, parts, verdicts.rival)
+        verdicts.settled(found.info)
         verdicts.tell(found.verdict)
         if any(info.complete for info in found.sources.gathered):  # its tables never shrink
             verdicts.islands = None

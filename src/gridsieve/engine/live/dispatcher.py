@@ -24,7 +24,7 @@ from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted
 from gridsieve.records.orders import Copy, End, EventId, Injected, Numbered, Stop
 from gridsieve.scenario.model import Event, Scenario
-from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 from gridsieve.system.watched import Watched
 
 CONFIRMING_S = 3.0  # long enough for a connection to be made at the second try
@@ -40,6 +40,10 @@ class Running(NamedTuple):
     configs: Configs
     group: ProcessGroup
     recorder: Recorder
+
+
+def _now(clock: SharedClock) -> int:
+    return max(clock.first, math.ceil(clock.front()))
 
 
 def _next_round(clock: SharedClock) -> int:
@@ -62,7 +66,8 @@ class Dispatcher:
         self._placed = 0  # how many of the book's events those allow for
         self._incarnation = -1  # until the workers start
         self._mates_end = 0
-        self._ended_at = scenario.rounds  # by the workers here, once they have
+        self._own_end = scenario.rounds  # of the workers here
+        self._timely_end = 0  # that, if they had the stop before it was due
         self._alone = hosts == 1
         self._checker = Checker(scenario)
         self._numbering = Numbering(scenario.events)
@@ -137,7 +142,7 @@ class Dispatcher:
         """The log gets the events that came too late here, if another host may have had them."""
         with self.changed:
             if self._running is not None:
-                self._ended_at = self._running.group.clock.end
+                self._own_end = self._running.group.clock.end
                 settled = {one.id for one in self.book.ready} | self.book.withdrawn.keys()
                 late = {one.id: one for one in self.book.known if one.id not in settled}
                 if self._alone:
@@ -160,28 +165,38 @@ class Dispatcher:
             return self._running.group.clock.front()
 
     def end(self, round: float) -> int:
-        """The first round that this cell is not to run, if it is in this one now.
-
-        A cell that is far behind does not catch up before it stops. But each lets its events begin.
-        """
+        """The first round that this cell is not to run, if it is in this one. Its events begin."""
         with self.changed:
             if self.book.stop is None:
                 return self._rounds
-            timetable, end = self._time(), self.book.stop.round
-            if timetable.waits and end > timetable.ahead(round) + LEAD_ROUNDS:
-                end = timetable.ahead(round)
-            if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
-                end = min(end, self._mates_end)
+            end = self._time().end(self.book.stop.round, round)
+            for told in self._mates_end, self._confirmed_end():
+                if told > round + TIMELY_ROUNDS:  # else that host is leaving by itself
+                    end = min(end, told)
             return max(min(end, self._rounds), self.least_end())
 
     def is_after_the_stop(self, round: int, island: str) -> bool:
-        """Whether only a host that missed the stop, which this one has obeyed, ran that round."""
+        """Whether some host of its cell has ended before that round. It may then not count."""
         with self.changed:
-            stop, timetable = self.book.stop, self.timetable
-            if stop is None or timetable is None:
+            if self.book.stop is None or (timetable := self.timetable) is None:
                 return False
-            end = max(stop.round, self._ended_at, self.least_end())
+            end = max(min(self._own_end, self._confirmed_end() or NEVER), self.least_end())
             return round >= end and island in timetable.islands(timetable.together)
+
+    def log_stop(self, recorder: Recorder) -> None:
+        with self.changed:
+            if stop := self.book.stop:
+                given = stop.round - self._time().ahead(0) + 1  # rounded up
+                recorder.add_stop(given, max(self._confirmed_end(), self._timely_end))
+
+    def _confirmed_end(self) -> int:
+        """0 unless a stop was given on a host that ends together with this one."""
+        stop = self.book.stop
+        return stop.confirmed if stop and stop.host in self._time().together else 0
+
+    def hear(self, stop: Stop) -> None:
+        with self.changing() as book:
+            book.add_stop(stop)
 
     def end_with_mates(self, end: int) -> None:
         """Hosts of a cell that is behind hear of a stop in different rounds. The first decides."""
@@ -218,7 +233,9 @@ class Dispatcher:
         """Returns the first round that this host's cell will not run."""
         with self.changing(own=True) as book:
             timetable = self._time()
-            book.add_stop(Stop(timetable.ahead(timetable.due()), end, failure, failed_round))
+            due = timetable.ahead(timetable.due())
+            own = timetable.end(due, _now(self._running.group.clock)) if self._running else 0
+            book.add_stop(Stop(due, end, failure, failed_round, self._host, own))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)
 
@@ -378,8 +395,11 @@ class Dispatcher:
             recorder.add(injected, *numbered, posted)
             self._posted[injected.id] = posted.round
         self._unlogged.clear()
-        now = max(clock.first, math.ceil(clock.front()))
+        now = _now(clock)
         if (end := max(self.end(float(now)), now)) < clock.end:
             clock.set_end(end)
         elif self.book.stop is not None and self.least_end() > clock.end:
             clock.put_off_end(self.least_end())
+        self._own_end = clock.end
+        if (stop := self.book.stop) and self._time().due() < stop.round:
+            self._timely_end = min(clock.end, stop.round)

@@ -23,7 +23,7 @@ from gridsieve.records.observations import (
     Snapshot,
     StoreFound,
 )
-from gridsieve.records.orders import End, Injected, Numbered, Stop
+from gridsieve.records.orders import End, Injected, Numbered
 from gridsieve.records.segment import (
     DATES,
     Segment,
@@ -86,6 +86,9 @@ class Recorder:
         """The simulator itself has failed, and no round before this one is the worse for it."""
         self._next.failures, self._next.failed_round = [text], round
 
+    def add_stop(self, given: int, confirmed: int) -> None:
+        self._next.stopped, self._next.stop_round, self._next.stop_end = True, given, confirmed
+
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
 
@@ -112,11 +115,9 @@ class Recorder:
             trim_memory()
         return key
 
-    def close(self, rounds: int, end: End, stores: Stores, stop: Stop | None = None) -> SegmentKey:
+    def close(self, rounds: int, end: End, stores: Stores) -> SegmentKey:
         """The last segment repeats the start and the injected events, in case one is lost."""
         self._next.injected, self._next.numbered = self._injected, self._numbered
-        if stop is not None:
-            self._next.stopped, self._next.stop_round = True, stop.round
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
         return self.cut(rounds)
 

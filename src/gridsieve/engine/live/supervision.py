@@ -19,7 +19,7 @@ from gridsieve.engine.live.startup import Startup
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import SimulatorError
-from gridsieve.records.info import LAST_MOMENTS_S
+from gridsieve.records.info import LAST_MOMENTS_S, RunInfo
 from gridsieve.records.observations import (
     Behind,
     Broken,
@@ -67,6 +67,7 @@ class Supervision:
         self._shown: set[str] = set()
         self._unshared: list[Observation] = []
         self._embargo = Embargo()
+        self._after_the_stop: list[tuple[str, Observation]] = []  # each with its island
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
@@ -103,8 +104,9 @@ class Supervision:
         if (stop := self._dispatcher.book.stop) and stop.failure and self.failure is None:
             recorder.fail(stop.failure, stop.failed_round)  # that host's own log may be lost
         self._take(running, rounds)
-        stores, stopped = read_stores(part.folder, self._nodes), end not in (None, "finished")
-        last = recorder.close(rounds, end or "interrupted", stores, stop if stopped else None)
+        if end not in (None, "finished"):
+            self._dispatcher.log_stop(recorder)
+        last = recorder.close(rounds, end or "interrupted", read_stores(part.folder, self._nodes))
         self._unshared = self._embargo.hold(self._unshared)
         self._embargo.logged(last, math.inf)
         deadline = time.monotonic() + LAST_MOMENTS_S
@@ -286,20 +288,28 @@ class Supervision:
             self._injections += 1
             self._bulletin.plan([injected.event])
             self._progress.injected(injected.event)
-        news = shown + [seen for seen in self._peers.exchange(shown) if not self._is_void(seen)]
-        self._progress.news(news)
-        for seen in news:
-            self._show(seen)
+        news = []
+        for seen in shown + self._peers.exchange(shown):
+            if (island := _island(seen)) and self._dispatcher.is_after_the_stop(seen.round, island):
+                self._after_the_stop.append((island, seen))
+            else:
+                news.append(seen)
+        self._tell(news)
         is_broken = self._broken or self._embargo.has_held_a_break
         if is_broken and self._fail_fast and self._dispatcher.book.stop is None:
             self._progress.note("--fail-fast ends the run")
             self._dispatcher.stop("interrupted")
 
-    def _is_void(self, seen: Observation) -> bool:
-        if not isinstance(seen, Isolated | Marked | Broken):
-            return False
-        island = seen.island if isinstance(seen, Broken) else seen.node.partition("/")[0]
-        return self._dispatcher.is_after_the_stop(seen.round, island)
+    def tell_what_counts(self, run: RunInfo) -> None:
+        """Only all the logs together say where a stop has ended a cell."""
+        ends, held = run.island_rounds, self._after_the_stop
+        self._tell([seen for island, seen in held if seen.round < ends.get(island, run.rounds_run)])
+        self._progress.wait()
+
+    def _tell(self, news: list[Observation]) -> None:
+        self._progress.news(news)
+        for seen in news:
+            self._show(seen)
 
     def _show(self, seen: Observation) -> None:
         if isinstance(seen, Isolated):
@@ -321,3 +331,10 @@ class Supervision:
     def _label(self) -> str:
         part = self._part
         return "" if part.alone else f"host {part.host} ({part.names[part.host]}): "
+
+
+def _island(seen: Observation) -> str:
+    """Empty for news that no verdict has."""
+    if isinstance(seen, Isolated | Marked | Mishap):
+        return (seen.node or "").partition("/")[0]
+    return seen.island if isinstance(seen, Broken) else ""

@@ -47,6 +47,11 @@ class Timetable:
         shortest_s = self.period / CATCH_UP if self.waits else self.period
         return math.ceil(max(round, 0.0) + max(LEAD_ROUNDS, LEAD_S / shortest_s))
 
+    def end(self, due: int, round: float) -> int:
+        """Where a stop ends a cell that is in this round. One far behind does not catch up."""
+        own = self.ahead(round)
+        return own if self.waits and due > own + LEAD_ROUNDS else due
+
     def hosts(self, event: Event) -> set[int]:
         """Those of each cell that the event touches."""
         return {host for island in event.by_island() for host in self._cells[island]}
