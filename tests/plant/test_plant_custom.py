@@ -3,9 +3,7 @@
 import json
 import shutil
 import tomllib
-from itertools import count
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,7 +13,6 @@ import gridsieve
 from examples.batteries import Batteries
 from gridsieve import InputError, SimulatorError
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.processes import snapshots
 from gridsieve.engine.live.supervision import Supervision
 from gridsieve.engine.virtual import supervisor
 from gridsieve.judge import chunks
@@ -305,16 +302,3 @@ def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
     scenario = scenarios.from_dict({"rounds": 300, "island": [island]})
     run = gridsieve.run(scenario, tmp_path / "o", engine="virtual")
     assert run.verdict.promises["agreement"] == "broken"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a snapshot may cost more than a step"
-)
-def test_a_live_runs_last_snapshot_is_of_its_last_round(monkeypatch):
-    monkeypatch.setattr(snapshots, "time", SimpleNamespace(monotonic=count(0, 0.01).__next__))
-    told = []
-    scenario = gridsieve.load("case-a", overrides={"island.plant": Batteries})
-    model = snapshots.SavedModel(scenario, 0, None, told.append)
-    for round in range(5):
-        model.step(round)
-    assert told[-1].round == 4

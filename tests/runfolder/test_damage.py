@@ -45,16 +45,15 @@ def test_a_damaged_table_of_faults_is_named_in_a_folder_of_format_2(tmp_path):
     assert "faults.parquet" in opened.report(workers=1).read_text()
 
 
-_NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digest is gone")
-
-
-@pytest.mark.parametrize("kept", [-2, pytest.param(10, marks=_NO_TRACE)])
+@pytest.mark.parametrize("kept", [-2, 10, None])
 def test_an_altered_store_stays_named_though_the_manifest_is_damaged_too(tmp_path, kept):
     store = put_store(tmp_path, "isle/a", image(40))
     gathered(tmp_path, life(pair(), 0, range(50), end=None))
     store.write_bytes(image(20))
     path = tmp_path / manifest.FILE_NAME
     path.write_bytes(path.read_bytes()[:kept])
+    if kept is None:
+        path.unlink()
     gather(tmp_path)
     assert [line.split()[0] for line in manifest.problems(tmp_path)] == ["state/isle/a/store"]
 

@@ -15,7 +15,8 @@ from gridsieve.records.log import Index, LogEntry
 from gridsieve.records.segment import KeySpan, Segment, SegmentKey, Start, from_spans, to_spans
 from gridsieve.records.superseded import superseded
 
-_REPEATED = ("rounds", "written", "heard", "cpu_seconds")  # each segment has the newest
+# Each segment has the newest of these.
+_REPEATED = ("rounds", "written", "heard", "cpu_seconds", "snapshot_rounds")
 
 
 class Outlines(Struct, frozen=True):

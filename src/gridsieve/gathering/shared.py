@@ -7,8 +7,9 @@ from tempfile import TemporaryDirectory
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import IslandRecords, IslandResult
+from gridsieve.judge.hosts import copied_nodes
 from gridsieve.records.info import RunInfo
-from gridsieve.runfolder import names, tables
+from gridsieve.runfolder import manifest, names, tables
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
@@ -48,4 +49,7 @@ def write(
         [fault for one in results for fault in one.measured.faults],
     )
     course.history.keys.save(out, sync=False)
+    copied = (f"state/{node}/store" for node in sorted(copied_nodes(info)))
+    info.stores = {name: manifest.digest_of(out / name) for name in copied if (out / name).exists()}
+    info.stores |= sorted(lost for one in results for lost in one.lost_stores.items())
     info.save(out, sync=False)

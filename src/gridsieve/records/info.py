@@ -82,6 +82,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
     segments: list[tuple[int, int, int, int]] = []  # else, those that were: see ``to_spans``
     absent: list[str] = []  # the islands whose long tables are not in the folder
+    stores: dict[str, str] = {}  # by file, as in the manifest: the digests of those that no log has
     gone: list[Gone] = []
     thinned: dict[str, list[tuple[int, int]]] = {}  # by island, the rounds given up for a budget
     full_sockets: list[FullSocket] = []
@@ -107,7 +108,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
 
     def tells_the_same(self, other: RunInfo) -> bool:
         """Whether two gatherings found the same run, whichever tables each has made."""
-        gathered = {"absent": self.absent, "complete": self.complete, "segments": self.segments}
+        gathered = {key: getattr(self, key) for key in ("absent", "complete", "segments", "stores")}
         return msgspec.structs.replace(other, **gathered).encode() == self.encode()
 
     def encode(self) -> bytes:

@@ -264,7 +264,7 @@ class Snapshot(Seen, frozen=True):
     """Of the user's own plant, after this round."""
 
     island: int
-    data: bytes
+    data: bytes | None  # None: it gave none this time
 
 
 class Judged(Seen, frozen=True):

@@ -132,6 +132,7 @@ class Segment(Struct, omit_defaults=True):
     notes: list[tuple[int, bytes]] = []  # island, and whole lines of one writer's ``Notes``
     stores: list[tuple[int, int, bytes]] = []  # island, controller's index and image
     snapshots: list[tuple[int, bytes]] = []  # island, and the newest of the user's own plant
+    snapshot_rounds: dict[int, int] = {}  # by island, unless its plant has stopped giving them
     checkpoints: list[tuple[int, int, bytes]] = []  # island, rounds, and (not in an outline) data
     thinned: list[tuple[int, int, int]] = []  # island, and the rounds that this has given up
     tabled: int = 0  # if it has given up its rows to tables, how far those reached

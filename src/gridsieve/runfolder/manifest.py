@@ -134,15 +134,19 @@ def listed(folder: Path) -> dict[str, str]:
 
 
 def as_sealed(folder: Path) -> dict[str, str]:
-    """``listed``; or if the manifest is damaged, what it still shows of the stores that are here.
+    """``listed``; or if the manifest is damaged, what it or ``run.json`` still show of the stores.
 
     No log may have those. A changed file has a wholly other digest, unlike a line that was hit.
     """
-    if (digests := listed(folder)) or not (folder / FILE_NAME).exists():
+    digests, path = listed(folder), folder / FILE_NAME
+    if digests or (not path.exists() and (folder / names.DRAFT / FILE_NAME).exists()):
         return digests
-    for name, line in _parse((folder / FILE_NAME).read_bytes()).items():
-        if name.startswith("state/") and _DIGEST.fullmatch(line) and (folder / name).is_file():
-            own = digest_of(folder / name)
+    lines = _parse(path.read_bytes() if path.exists() else b"")
+    lines = {name: line for name, line in lines.items() if (folder / name).is_file()}
+    lines |= info.stores if (info := saved_info(folder)) else {}
+    for name, line in lines.items():
+        if names.matches(name, ("state",)) and _DIGEST.fullmatch(line):
+            own = digest_of(folder / name) if (folder / name).is_file() else ""
             digests[name] = own if 2 * sum(map(eq, own, line)) > len(own) else line
     return digests
 

@@ -23,6 +23,17 @@ SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
 LAST_SAMPLE_SERVES = 12  # rounds, at most, until a controller counts as without its plant
+# For sitecustomize.py: no host answers another while the file "cut" exists.
+CUT_OFF = """
+import os
+from gridsieve.engine.cluster.client import Client
+async def ask(*given, ask=Client.ask, **named):
+    if os.path.exists("cut"):
+        given[0].close()
+        raise TimeoutError("timed out")
+    return await ask(*given, **named)
+Client.ask = ask
+"""
 
 
 def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4) -> str:

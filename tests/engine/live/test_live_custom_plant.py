@@ -18,6 +18,12 @@ class Told(Batteries):
             print(inputs.round, self.charge_ah[0], file=file)
         return super().step(inputs)
 
+class Seldom(Told):
+    def __init__(self, setup):
+        from gridsieve.engine.live.processes import snapshots
+        snapshots.SNAPSHOT_S = 3600.0
+        super().__init__(setup)
+
 class Forgetful(Told):
     snapshot = CustomPlant.snapshot
 
@@ -31,11 +37,12 @@ class SoftStart(Forgetful):
 """
 
 
-@pytest.mark.parametrize("plant", ["Told", "Forgetful"])
+@pytest.mark.parametrize("plant", ["Told", "Seldom", "Forgetful"])
 def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, tmp_path, plant):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = f'plant = "mine.py:{plant}"\nplant_options.charge_ah.0 = 100.0\n'
-    write("open_ended = true\n" + scenario(ENDLESS) + own)
+    step = '[[event]]\nat = 60\ndo = "load"\nisland = "isle-0"\nscale = 1.2\n'
+    write("open_ended = true\n" + scenario(ENDLESS) + own + step)
     first, second = (part(index, 2, "--spread", "--slowdown", 1) for index in range(2))
     first.reach(150)
     first.kill()
@@ -55,7 +62,9 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
     if plant == "Forgetful":
         assert charge == 100
     else:
-        assert charge in before.values() and charge <= before[last_logged - 10]
+        assert charge < before[last_logged]
+        assert charge == before.get(last_logged + 1, charge) or plant == "Told"
+        assert charge in before.values() or charge < before[max(before)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the judge is not told of it")

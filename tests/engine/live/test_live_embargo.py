@@ -5,7 +5,7 @@ import signal
 from subprocess import TimeoutExpired
 
 import pytest
-from live_rigs import ENDLESS, hijack, scenario, stop_alone, wait_for
+from live_rigs import CUT_OFF, ENDLESS, hijack, scenario, stop_alone, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.embargo import Embargo
@@ -23,17 +23,6 @@ from gridsieve.engine.live.orderbook import OrderBook
 OrderBook.take = lambda *_: None
 OrderBook.owes = lambda *_: False
 OrderBook.has_a_stop = lambda *_: True
-"""
-
-CUT_OFF = """
-import os
-from gridsieve.engine.cluster.client import Client
-async def ask(*given, ask=Client.ask, **named):
-    if os.path.exists("cut"):
-        given[0].close()
-        raise TimeoutError("timed out")
-    return await ask(*given, **named)
-Client.ask = ask
 """
 
 

@@ -182,7 +182,8 @@ class Cluster(Peers):
                 self._loop.run(self._pool.ask(0, Abandon(reason), Done))
 
     def earlier_log(self, held: HostLog, host: int) -> Iterator[bytes]:
-        backups, heard = self._part.layout.backups(host), self._heard_at_joining()
+        backups = self._part.layout.backups(host)
+        heard = list(self._joining.welcomes) if self._joining else []
         return asking.earlier_log(self._loop, self._caller, held, backups, heard, self._interrupts)
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
@@ -267,8 +268,9 @@ class Cluster(Peers):
         self._server.judge = answer
 
     def catch_up(self) -> None:
-        question, heard = self._relay.ask_all(), self._heard_at_joining()
-        self._interrupts.until(lambda: self._relay.has_heard(heard, question), self._part.wait_s)
+        """Any two hosts may be the only ones that have an event, so each is awaited."""
+        question, others = self._relay.ask_all(), self._hosts.others
+        self._interrupts.until(lambda: self._relay.has_heard(others, question), self._part.wait_s)
 
     def require_another(self) -> None:
         if not self._relay.reaches_another(CONFIRMING_S):
@@ -453,9 +455,6 @@ class Cluster(Peers):
             period=part.period(),
             has_left=has_left,
         )
-
-    def _heard_at_joining(self) -> list[int]:
-        return list(self._joining.welcomes) if self._joining else []
 
     async def _answer(self, hello: Hello, request: Request) -> Answer:
         chair = self._chair

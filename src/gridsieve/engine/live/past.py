@@ -8,6 +8,7 @@ from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.records import store
 from gridsieve.records.observations import Behind, ByKind, Observation, Resumed
 from gridsieve.records.segment import PLANT, Segment
+from gridsieve.system.rounds import NEVER
 
 
 class Past(NamedTuple):
@@ -18,14 +19,21 @@ class Past(NamedTuple):
     @staticmethod
     def read(newest_first: Iterable[Segment], islands: int, period: float) -> "Past":
         rounds, lags_s, left = 0, list[float](), dict[int, LeftOff]()
+        whole: set[int] = set()  # the islands whose rows reach back to their snapshots
         for segment in newest_first:
             rounds = max(rounds, segment.key.incarnation, segment.rounds)
             lags_s.append(next((one.seconds for one in ByKind(segment.observations)[Behind]), 0.0))
             snapshots = dict(segment.snapshots)
             for found in reversed(segment.rows):
-                if found.node == PLANT:
-                    left.setdefault(found.island, LeftOff(found.data, snapshots.get(found.island)))
-            if len(left) == islands:
+                if found.node == PLANT and found.island not in whole:
+                    round = segment.snapshot_rounds.get(found.island, NEVER)
+                    own = left.setdefault(
+                        found.island, LeftOff([], snapshots.get(found.island), round)
+                    )
+                    own.rows.insert(0, found)
+                    if found.first_round <= own.snapshot_round:
+                        whole.add(found.island)
+            if len(whole) == islands:
                 break
         return Past(rounds, next(iter(lags_s), 0.0) / period, left)
 

@@ -57,6 +57,7 @@ class Recorder:
         self._injected: list[Injected] = []
         self._numbered: list[Numbered] = []
         self._snapshots: dict[int, bytes] = {}  # by island; each segment repeats the newest
+        self._snapshot_rounds: dict[int, int] = {}
         self._heard: dict[tuple[int, int], Heard] = {}  # likewise, by host and incarnation
         self._lock = Lock()
         self._next = Segment(key, start=start)
@@ -72,7 +73,10 @@ class Recorder:
                     self._next.numbered.append(item)
                     self._numbered.append(item)
                 elif isinstance(item, Snapshot):
-                    self._snapshots[item.island] = item.data
+                    self._snapshot_rounds.pop(item.island, None)
+                    if item.data is not None:
+                        self._snapshots[item.island] = item.data
+                        self._snapshot_rounds[item.island] = item.round
                 elif isinstance(item, Judged):
                     self._next.checkpoints.append((item.island, item.round, item.data))
                 elif isinstance(item, Heard):
@@ -105,6 +109,7 @@ class Recorder:
             segment, key = self._next, self._next.key
             self._next = Segment(SegmentKey(key.host, key.incarnation, key.number + 1))
             segment.snapshots = list(self._snapshots.items())
+            segment.snapshot_rounds = self._snapshot_rounds.copy()
             segment.heard = list(self._heard.values())
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]

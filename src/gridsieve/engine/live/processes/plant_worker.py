@@ -32,14 +32,35 @@ from gridsieve.engine.live.processes.worker import (
 )
 from gridsieve.plant.grid import Plant
 from gridsieve.records import raw
-from gridsieve.scenario.model import Scenario
+from gridsieve.records.segment import Rows
+from gridsieve.scenario.model import Island, Scenario
 
 
 class LeftOff(NamedTuple):
     """What the log has of an island's plant from before its host was away."""
 
-    rows: bytes  # its newest
+    rows: list[Rows]  # its newest, from the snapshot on
     snapshot: bytes | None  # of the user's own plant
+    snapshot_round: int
+
+    def resume(self, plant: Plant, island: Island) -> None:
+        """Step it from its snapshot through the rounds that were logged after that."""
+        size, before = raw.plant_size(island), b""
+        for piece in self.rows:
+            for round, at in enumerate(range(0, len(piece.data), size), piece.first_round):
+                row = piece.data[at : at + size]
+                if round > self.snapshot_round:
+                    plant.resume(*_columns(row, island), raw.plant_equipment(before or row, island))
+                    plant.step(round)
+                before = row
+        plant.resume(*_columns(before, island), raw.plant_equipment(before, island))
+
+
+def _columns(
+    row: bytes, island: Island
+) -> tuple[list[float], list[float], list[float], list[float]]:
+    read = partial(raw.plant_column, row, nodes=island.size)
+    return read("setpoint"), read("voltage"), read("sensed_voltage"), read("sensed_share")
 
 
 class PlantConfig(NamedTuple):
@@ -81,6 +102,8 @@ class PlantConfig(NamedTuple):
             )
         clock.read()
         self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
+        for number, left_off in self.left_off.items():
+            left_off.resume(plants[number], self.parts[number].islands[0])
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         wait_for(birth.gate)
@@ -111,15 +134,9 @@ class PlantConfig(NamedTuple):
             from gridsieve.firmware.rig import RigModel
 
             return Plant(part, island, RigModel(part, part.rig, clock.position, observer.tell))
-        rows, snapshot = self.left_off.get(number, (b"", None))
+        snapshot = self.left_off[number].snapshot if number in self.left_off else None
         model = SavedModel(part, number, snapshot, observer.tell) if island.plant else None
-        plant = Plant(part, island, model)
-        if rows:
-            row, count = rows[-raw.plant_size(island) :], island.size
-            names = "setpoint", "voltage", "sensed_voltage", "sensed_share"
-            columns = [raw.plant_column(row, name, count) for name in names]
-            plant.resume(*[*columns, raw.plant_equipment(row, island)])
-        return plant
+        return Plant(part, island, model)
 
     def _obey(
         self,

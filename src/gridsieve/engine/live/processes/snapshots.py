@@ -30,7 +30,7 @@ class SavedModel(CustomModel):
             self.restore(earlier)
 
     def resume(self) -> None:
-        self._forgot = not self._restored
+        self._forgot, self._due = not self._restored, 0.0
 
     def step(self, round: int) -> bool:
         if self._forgot:
@@ -40,8 +40,8 @@ class SavedModel(CustomModel):
         super().step(round)
         if (now := time.monotonic()) >= self._due:
             self._due = now + SNAPSHOT_S
-            if (data := self.snapshot()) is not None:
-                self._tell(Snapshot(round, self._number, data))
+            self._tell(Snapshot(round, self._number, data := self.snapshot()))
+            if data is not None:
                 self._last = round
             elif self._last is not None and not self._has_lapsed:
                 self._has_lapsed = True
