@@ -339,3 +339,42 @@ def test_a_promise_that_was_not_put_to_the_test_has_no_margin(tmp_path):
     assert f"{finding.margin.clause} in the quiet round" in words_of(result)
     finding.status = "not_exercised"
     assert f"{finding.margin.clause} in the quiet round" not in words_of(result)
+
+
+@pytest.mark.parametrize("width", [390, 1000, 1280, 1920])
+def test_no_key_runs_off_its_chart(tmp_path, visit, width):
+    names = [f"battery_{side}" for side in ("east", "west", "north", "south", "upper", "lower")]
+    page = visit(run(tmp_path / "run", islands=[island(buses=names)], rounds=50).report())
+    page.set_viewport_size({"width": width, "height": 800})
+    page.wait_for_function(
+        """() => document.querySelector(".charts canvas")?.clientWidth
+                 <= document.querySelector(".plots").clientWidth + 12""",
+        timeout=20_000,
+    )
+
+
+def test_a_phone_shows_an_incidents_cause(tmp_path, visit):
+    page = visit(run(tmp_path / "run", SURGE).report())
+    page.set_viewport_size({"width": 390, "height": 800})
+    cause = page.locator("#incidents td:has(b)").first.bounding_box()
+    assert cause["x"] + cause["width"] < 390
+
+
+def test_no_name_turns_its_sentence_around(tmp_path):
+    names = ["a\u202e", *"bcdef"]
+    lie = HIJACK | {"nodes": [f"isle/{names[0]}"]}
+    words = words_of(run(tmp_path / "run", lie, islands=[island(buses=names)]))
+    assert "isle/a" in words and "\u202e" not in words
+
+
+def test_a_thinned_runs_page_has_the_extremes_of_the_whole_run(tmp_path):
+    step = {"at": 3000, "do": "load", "nodes": ["isle/c"], "scale": 1.5}
+    whole, thinned = (
+        run(tmp_path / name, step, rounds=8000, **keys)
+        for name, keys in (("whole", {}), ("thinned", {"disk_budget_gb": 1e-4}))
+    )
+    figures = [
+        re.findall(r"after start-up, [\d.]+% [\d.]+", words_of(one)) for one in (whole, thinned)
+    ]
+    assert thinned.verdict.verifiable < 1 and len(figures[0]) == 3
+    assert figures[0] == figures[1]

@@ -1,5 +1,6 @@
 """Pages that carry their scripts, styles and data, and may load nothing else."""
 
+import re
 import zlib
 from base64 import b64encode
 from functools import cache
@@ -21,6 +22,8 @@ _SCRIPTS = (
     "report/page.js",
     "watch/page.js",
 )
+# In a name, these would turn the rest of its sentence around. Inside a tag they stay, as its key.
+_DIRECTIONS = re.compile("[\u202a-\u202e\u2066-\u2069](?![^<]*>)")
 
 
 @cache
@@ -56,4 +59,4 @@ def render(template: str, **values: object) -> bytes:
     )
     templates.filters["counted"] = counted
     page = templates.get_template(template).render(asset=asset, policy=_policy(), **values)
-    return page.encode(errors="replace")
+    return _DIRECTIONS.sub("", page).encode(errors="replace")

@@ -63,10 +63,11 @@ class Viewer {
 
   // A key shares its title's line only where there is room for both.
   static #fitted(spec, width) {
-    if (width >= 580) return spec;
+    if (width >= 1100) return spec;
+    const line = new RegExp(`\\S.{0,${Math.max(29, Math.floor(width / 10))}}(?= |$)`, "g");
     const below = (key, value) => {
-      if (key === "title" && value?.text) return { text: value.text.match(/\S.{0,29}(?= |$)/g) };
-      if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns: width < 380 ? 2 : 4, symbolOpacity: 1 };
+      if (key === "title" && value?.text) return { text: value.text.match(line) };
+      if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns: Math.max(2, Math.floor(width / 125)), symbolOpacity: 1 };
       return value;
     };
     return JSON.parse(JSON.stringify(spec, below));
