@@ -1,6 +1,7 @@
 """No command replaces a verdict, a report or a saved fault by one that rests on less."""
 
 import json
+import re
 
 import pytest
 from follow_rigs import as_live, frames_of
@@ -119,3 +120,11 @@ def test_a_saved_gate_does_not_stand_against_one_that_the_kept_rounds_decide(fra
     opened = api.open_run(out)
     opened.verdict.gate.status = "failed"  # as by a later release's stricter judge
     assert "<h1>The gate failed" in opened.report().read_text()
+
+
+def test_a_page_is_renewed_when_one_island_has_been_gathered(frames, shell):
+    out = without_tables(frames, shell)
+    (out / "report.html").write_text("<h1>Inconclusive</h1>")
+    assert "cannot be replaced" not in shell("gather", "run", "--island", "b").stdout
+    page = (out / "report.html").read_text()
+    assert "<h1>Inconclusive" not in page and re.findall(r'data-number="(\d)"', page) == ["1"]

@@ -145,11 +145,6 @@ THOUSANDS = ["9.000", "25.000", "12.000", "4.000"]
         (table("Hour,shop", "8.30|8.45|9.00|9.15"), {}, "clock times"),
         (table("Time (mm:ss),shop", HOURS), {"time": "Time (mm:ss)"}, "%M:%S"),
         ("date,time,shop\n2026-03-02,08.00,1\n2026-03-02,08.15,2", {}, '"%Y-%m-%d %H.%M"'),
-        (
-            table("time,shop", "|".join(f"2026-03-02 0{h}:00-0{h + 1}:00" for h in range(4))),
-            {},
-            "spans of time",
-        ),
         (table("time,shop", SPRING), {}, "line 4.*daylight saving begins.*timezone"),
         (
             table("time;shop", HOURS.replace(":", "."), THOUSANDS, ";"),

@@ -240,3 +240,17 @@ def test_a_buss_heading_may_end_in_its_unit(site, heading):
 def test_but_any_other_end_makes_it_another_name(site, heading):
     with pytest.raises(InputError, match="unknown bus"):
         site.day(table(f"time,{heading}", HOURS), **KW)
+
+
+@pytest.mark.parametrize("date", ["", "2026-03-02 ", "22.03.2026 "])
+@pytest.mark.parametrize("span", ["0{}:00-0{}:00", "0{0}:00-0{0}:59", "{}:00 \u2013 {}:00"])
+def test_a_span_of_time_is_read_as_its_start(site, date, span):
+    spans = "|".join(date + span.format(hour, hour + 1) for hour in range(4))
+    assert site.day(table("time,shop", spans), **KW) == DAY
+
+
+def test_but_times_of_several_zones_are_not(site):
+    times = "|".join(f"2026-03-02 01:00-0{zone}:00" for zone in range(5, 9))
+    with pytest.raises(InputError, match="several zones"):
+        site.day(table("time,shop", times), **KW)
+    assert site.day(table("time,shop", times), **KW, time_format="%Y-%m-%d %H:%M%z") == DAY

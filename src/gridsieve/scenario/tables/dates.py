@@ -22,6 +22,8 @@ _MONTHS = {  # how each begins in the languages of western and northern Europe
 _WORD = r"[^\W\d_]+"
 _ZONE_NAME = re.compile(r"(?<![A-Z])[A-Z]{3,5}(?![A-Z])")
 _FRACTION = re.compile(r"^[\d-]{8,10}\D\d\d(:?\d\d)?[.,]")  # 08.15, which ISO takes for 08:09
+_SPAN = re.compile(r"(?P<date>.*?)(?P<start>{0}) ?[-\u2013] ?(?P<end>{0})".format(r"\d\d?(:\d\d)+"))
+_DAY_MINUTES = 1440
 _CLOCK = re.compile(
     r"(?<!\d)\d\d?:\d\d(:\d\d)?(?:([.,])\d+)?(?:( ?)[aApP][mM]\b)?"
     r"(?:( ?(?:UTC|GMT)?)(?:Z\b|[+-]\d\d:?\d\d)|( )[A-Z]{3,5}\b)?"
@@ -34,6 +36,27 @@ _SAMPLE = 1000  # times that a format is tried on
 
 def sample(rows: Sequence[T]) -> list[T]:
     return [*rows[:: len(rows) // _SAMPLE + 1], *rows[-1:]]
+
+
+def may_be_spans(texts: Sequence[str]) -> bool:
+    """As 06:00-07:00 is, if there are more ends than a zone has offsets: one a day, two a year."""
+    spans = [*filter(None, map(_SPAN.fullmatch, [*texts[:_SAMPLE], *sample(texts)]))]
+    return len({span["end"] for span in spans}) > 1 + any(span["date"] for span in spans)
+
+
+def starts(texts: Sequence[str]) -> list[str] | None:
+    """Of spans that are equally long, or of which each begins where the one before ends."""
+    spans = [*filter(None, map(_SPAN.fullmatch, texts))]
+    firsts, ends = ([_minutes(span[part]) for span in spans] for part in ("start", "end"))
+    lengths = {(end - first) % _DAY_MINUTES for first, end in zip(firsts, ends, strict=True)}
+    if len(spans) == len(texts) and (len(lengths) == 1 or firsts[1:] == ends[:-1]):
+        return [span["date"] + span["start"] for span in spans]
+    return None
+
+
+def _minutes(clock: str) -> int:
+    hours, minutes, *_ = map(int, clock.split(":"))
+    return (60 * hours + minutes) % _DAY_MINUTES
 
 
 def formats(texts: Sequence[str]) -> list[str]:

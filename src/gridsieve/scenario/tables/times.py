@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime, time, timedelta
+from datetime import UTC, datetime, time
 from functools import cache, partial
 from zoneinfo import ZoneInfo
 
@@ -96,6 +96,12 @@ class Times:
             for column in own
         ]
         self.texts = list(map(" ".join, zip(*parts, strict=True)))
+        if not self._format and dates.may_be_spans(self.texts):
+            if not (starts := dates.starts(self.texts)):
+                raise self.doubt(
+                    "spans of time, or of several zones; keep their starts, or give a time_format"
+                )
+            self.texts = starts
         self.earliest = np.inf, ""  # of the times that were asked for, with its text
         first = "" if self._format else self.texts[0]
         counted = is_number(first) and not own[1:]
@@ -140,8 +146,6 @@ class Times:
         if last_unit and last_unit.quantity == "time" and last_unit.size < SECONDS_IN["h"]:
             raise self.doubt('hours, or not; give a time_format such as "%Y-%m-%d %M"')
         moments = [dates.parse(None, text) for text in dates.sample(self.texts)]
-        if len({moment.utcoffset() for moment in moments if moment} - {None, timedelta(0)}) > 2:
-            raise self.doubt("spans of time, as their offsets from UTC vary; keep their starts")
         fitting = [] if all(moments) else dates.formats(self.texts)
         if moments[0] and not fitting:
             return None

@@ -49,6 +49,10 @@ class IslandEntry(NamedTuple):
     standing: fleet.Badge
 
     @property
+    def name(self) -> str:
+        return self.verdict.name
+
+    @property
     def events(self) -> list[tuple[ArchivedHit, list[str]]]:
         """Each event and measured fault in the order of time, with the buses that it hit."""
         found: dict[object, tuple[ArchivedHit, list[str]]] = {}
@@ -94,12 +98,12 @@ def _publish(
     damaged = not verdict.islands or bool(verdict.damage)
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
-        cases = archive.cases(verdict.outside, [])
+        cases = _cases(archive, verdict)
         entries = _entries(archive, cases, verdict, damaged)
-        chosen = _choose(entries, island, folder) if cases else []
+        chosen = _choose(entries, cases, island, folder) if cases else []
         shown = chosen[: fitting([entry.archived.island for entry in chosen])]
         jobs = [
-            (cases[entry.number], entry.archived, points(len(shown)), _unlisted(entry, verdict))
+            (cases[entry.name], entry.archived, points(len(shown)), _unlisted(entry, verdict))
             for entry in shown
         ]
         rows = sum(len(case.island.buses) * case.rounds + _DRAWING for case, *_ in jobs)
@@ -107,7 +111,7 @@ def _publish(
         sections = each(section.build, jobs, min(workers or cores(), worth))
         drawn = list(zip(shown, sections, strict=True))
         for entry in chosen if figures else []:
-            drawing = Drawing([(cases[entry.number], entry.archived)])
+            drawing = Drawing([(cases[entry.name], entry.archived)])
             for name in NAMES:
                 file = Path(figures or "", f"{entry.verdict.name}-{name}.{format}")
                 drawing.figure(name, UNITS[0]).save(file)
@@ -144,10 +148,10 @@ def figure(folder: Path, verdict: Verdict, name: str, island: str | None, units:
         if given not in known:
             raise InputError(f"there is no {kind} {given!r}; choose from {', '.join(known)}")
     archive = Archive(folder)
-    if not (verdict.islands and (cases := archive.cases(verdict.outside, []))):
+    if not (verdict.islands and (cases := _cases(archive, verdict))):
         raise InputError(f"{folder}: {'; '.join(verdict.inconclusive)}")
-    entry = _choose(_entries(archive, cases, verdict, damaged=False), island, folder)[0]
-    return Drawing([(cases[entry.number], entry.archived)]).figure(name, units)
+    entry = _choose(_entries(archive, cases, verdict, damaged=False), cases, island, folder)[0]
+    return Drawing([(cases[entry.name], entry.archived)]).figure(name, units)
 
 
 def fitting(islands: list[Island]) -> int:
@@ -164,8 +168,13 @@ def points(charts: int) -> int:
     return min(FINEST, _POINTS // charts)
 
 
+def _cases(archive: Archive, verdict: Verdict) -> dict[str, Case]:
+    """By name, as the verdict may have islands whose tables have not been gathered."""
+    return {case.island.name: case for case in archive.cases(verdict.outside, [])}
+
+
 def _entries(
-    archive: Archive, cases: list[Case], verdict: Verdict, damaged: bool
+    archive: Archive, cases: dict[str, Case], verdict: Verdict, damaged: bool
 ) -> list[IslandEntry]:
     hijacks: dict[str, list[Liar]] = defaultdict(list)
     for hijack in verdict.liars:
@@ -173,7 +182,7 @@ def _entries(
     entries = []
     for number, judged in enumerate(verdict.islands):
         archived = archive.island(judged.name)
-        hits = events.happened(archived, cases[number] if cases else None)
+        hits = events.happened(archived, cases.get(judged.name))
         count = summary.count_liars(hijacks[judged.name], judged)
         badge = fleet.standing(judged, archived.island.nodes, hits, count, damaged)
         entries.append(IslandEntry(number, judged, archived, hits, badge))
@@ -186,7 +195,10 @@ def _entries(
     )
 
 
-def _choose(entries: list[IslandEntry], glob: str | None, folder: Path) -> list[IslandEntry]:
+def _choose(
+    entries: list[IslandEntry], cases: dict[str, Case], glob: str | None, folder: Path
+) -> list[IslandEntry]:
+    entries = [entry for entry in entries if entry.name in cases]
     if glob is None:
         return entries
     names = [entry.verdict.name for entry in entries]
