@@ -12,4 +12,4 @@ A pause stops the thread too. So the gatherer takes off the rounds of a `pause` 
 **What failed.** The first fix counted the rounds through which the controller saw the call last, and took any gap of over 10 for a pause. A call that ended inside a gap still counted only as far as it had been seen.
 Before that I had timed up to the next look, which recorded a `slow_sync` on a sound disk.
 
-**What is left.** A stop of up to 10 rounds is no pause, so a call that it meets is listed, though the disk may be sound. The thread reads the same times in both worlds, and the commit is as late.
+**What is left.** A stop of up to 10 rounds is no pause, so a call that it meets is listed, though the disk may be sound. The thread reads the same times in both worlds, and the commit is as late. [A later mend](a-short-stop-made-a-sound-disk-slow.md) takes such a stop off.

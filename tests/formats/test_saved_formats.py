@@ -117,3 +117,11 @@ _NO_LOOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV has 
 def test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents(tmp_path, name):
     export(HERE / name, tmp_path)
     assert not pq.read_table(tmp_path / "readings.parquet")["current_pu"].null_count
+
+
+@pytest.mark.parametrize("pages", [0, 5])
+def test_an_emptied_store_of_format_1_is_damage(tmp_path, pages):
+    folder = shutil.copytree(HERE / "run-1", tmp_path / "run")
+    (folder / "state/isle/kirk/store").write_bytes(bytes(4096 * pages))
+    verdict = api.open_run(folder, workers=1).verdict
+    assert verdict.exit_code == 3 and verdict.damage[0].startswith("state/isle/kirk/store")

@@ -22,7 +22,7 @@ from gridsieve.records import log, raw, segment
 from gridsieve.records.info import Cell
 from gridsieve.records.observations import Behind
 from gridsieve.records.segment import Segment, SegmentKey
-from gridsieve.runfolder import manifest
+from gridsieve.runfolder import manifest, sizes
 
 ISLANDS = ["isle", "reef"]
 
@@ -192,3 +192,14 @@ def test_without_room_the_folder_gets_all_but_the_long_tables(tmp_path, monkeypa
     assert judge.judge(out) == judge.judge(whole)
     assert gather(out, [fleet.second.folder], sync=False).complete
     assert records(out) == records(whole)
+
+
+def test_logs_that_are_here_need_no_more_room(tmp_path, monkeypatch):
+    fleet, verdicts = Fleet(tmp_path).run(), Verdicts()
+    count = sum(island.size for island in fleet.plan.islands)
+    admitted = sizes.peak_bytes(fleet.plan, count, fleet.plan.rounds) + count * sizes.STORE_BYTES
+    held = sum(path.stat().st_size for path in log.files(fleet.out))
+    usage = shutil.disk_usage(tmp_path)._replace(free=admitted - held)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    give_verdict(fleet.out, fleet.plan, fleet.judges, verdicts, pytest.fail)
+    assert verdicts.islands is None

@@ -21,6 +21,7 @@ from gridsieve.engine.live.concluding import give_verdict
 from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
+from gridsieve.judge.ledger import Ledger
 from gridsieve.records import log
 from gridsieve.records.info import saved_info
 
@@ -161,3 +162,11 @@ def test_a_log_of_an_older_release_is_judged_from_its_tables(tmp_path):
     with gathering(tmp_path, verdicts):
         give_verdict(tmp_path, None, {}, verdicts, str)
     assert verdicts.on(tmp_path) is None and not (tmp_path / "arrivals.parquet").exists()
+
+
+def test_an_added_island_is_judged_by_todays_rules(logs, shell, monkeypatch):
+    with monkeypatch.context() as older:
+        older.setattr(Ledger, "fail", lambda *_, **__: None)
+        sealed(shell.folder / "run", logs[0] + logs[1])
+    shell("gather", "run", "--no-tables", "--no-report", expect=0)
+    shell("gather", "run", "--island", "b", "--no-report", expect=1)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.runfolder import manifest
+from gridsieve.system.version import build
 
 if TYPE_CHECKING:
     from gridsieve.gathering.conclusion import Conclusion
@@ -37,6 +38,22 @@ class Verdicts:
         if (info := saved_info(folder)) and info.absent and not manifest.problems(folder):
             from gridsieve.gathering import absent
 
-            return absent.verdict(folder)
+            given = absent.verdict(folder)
+            is_todays = info.mark is not None and info.mark.version == build()
+            return given if is_todays or self._bears_out(folder, given, info.absent) else None
         found = self.conclusion
         return found.verdict if found and found.stands(folder) else None
+
+    def _bears_out(self, folder: Path, given: Verdict, absent: list[str]) -> bool:
+        """Whether today's rules say the same as another release's, of the islands that are here."""
+        from gridsieve.judge import judge
+
+        def breaks(verdict: Verdict) -> set[tuple[str, str]]:
+            here = (one for one in verdict.islands if one.name not in absent)
+            return {(i.name, p) for i in here for p, word in i.promises.items() if word == "broken"}
+
+        if len(absent) == len(given.islands):
+            return True
+        today = judge(folder, workers=self.workers)
+        has_doubts = len(today.inconclusive) > 1  # one reason names the absent islands
+        return breaks(today) == breaks(given) and bool(given.inconclusive or not has_doubts)

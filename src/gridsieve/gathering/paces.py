@@ -49,7 +49,7 @@ def slow_code(seen: ByKind) -> list[SlowCode]:
 
 
 def overruns(seen: ByKind) -> dict[str, int]:
-    return dict(Counter(one.node for one in seen[Overrun]))
+    return dict(Counter(node for node, _ in {(one.node, one.round): 0 for one in seen[Overrun]}))
 
 
 def _furthest_behind(seen: ByKind, round_ms: float) -> Behind | None:

@@ -131,9 +131,14 @@ class Witness:
             yield from self._slow_syncs(node, down)
 
     def _slow_syncs(self, node: str, down: Spans) -> Iterator[Fault]:
-        """A pause stops the thread that syncs, so its rounds say nothing of the disk."""
+        """A pause stops the thread that syncs, so its rounds say nothing of the disk.
+
+        Of the pauses that are too short for a fault, a sound disk's sync outlasts only one.
+        """
+        pauses = Spans(one[:2] for one in (*self._stops[node], *self._freezes))
         for start, until in self._syncs[node].items():
-            running = until - start - down.within(start, until).count()
+            last = Spans(list(pauses.within(start, until))[-1:])
+            running = until - start - (down.within(start, until) | last).count()
             if start < self._rounds and running > SLOW_SYNC_ROUNDS:
                 yield Fault(start, self._within(until), node, None, "slow_sync")
 

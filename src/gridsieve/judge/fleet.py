@@ -52,7 +52,6 @@ _CONTESTED = (
     "gives the verdict"
 )
 _GAP = "missing rows or an error"
-_SLOW_WAY = "the way between hosts to its plant, which needs a larger --slowdown,"
 _RIG = (
     "The plant was a rig, so this run is judged on sensed values: what its sensors read stands"
     " for the truth."
@@ -199,7 +198,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     if starts := [f"{seen.node} in round {seen.round}" for seen in run.slow_starts]:
         notes.append(_SLOW_START.format(_some(starts)))
     if slow := [outcome.verdict.name for outcome in outcomes if outcome.unsafe_while_held_up]:
-        notes.append(f"On {_some(slow)}, {_SLOW_WAY} may be why the grid was unsafe.")
+        notes.append(f"On {_some(slow)}, {_way(run)} may be why the grid was unsafe.")
     if unlisted := sum(outcome.unlisted_incidents for outcome in outcomes):
         notes.append(_UNLISTED.format(unlisted))
     if idle := [hijack for outcome in outcomes for hijack in outcome.idle_hijacks]:
@@ -312,12 +311,18 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
                 finding.status = "inconclusive"
             doubts += [
                 f"{promise} failed at {one.node or one.island} in round {one.round},"
-                f" but {_SLOW_WAY if one.excuse else _GAP} may explain that: {one.words}"
+                f" but {_way(run) if one.excuse else _GAP} may explain that: {one.words}"
                 for one in seen[: not damaged]
             ]
         outcome.verdict.promises[promise] = finding.status
     outcome.verdict.status = worst(outcome.verdict.promises.values())
     return doubts
+
+
+def _way(run: RunInfo) -> str:
+    """Where time waits, no way is too slow. No slowdown brings a datagram through a firewall."""
+    slow = "" if run.waited else " or needs a larger --slowdown"
+    return f"the way between hosts to its plant, which loses datagrams{slow},"
 
 
 def _of_known(total: Callable[[list[N]], N], figures: Iterable[N | None]) -> N | None:

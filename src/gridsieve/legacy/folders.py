@@ -18,6 +18,7 @@ class Unrecorded(NamedTuple):
     tables: frozenset[str] = frozenset()
     columns: frozenset[str] = frozenset()  # they may be absent, and then read as NaN
     claims_after: float = math.inf  # rounds of lying, by event and neighbor
+    digests: bool = False  # without them, damage shows only in a file itself
     notes: tuple[str, ...] = ()  # for the verdict
 
     def sent_estimates(self, policy: str) -> bool:
@@ -32,6 +33,7 @@ _FORMAT_1 = Unrecorded(
     tables=_FORMAT_2.tables | {"buses", "faults", "left_out", "scores"},
     columns=_FORMAT_2.columns | {"asked_share", "sample_age"},
     claims_after=3000,
+    digests=True,
     notes=(
         "This folder is of format 1. It is judged on what it has: no digests show that its files"
         " are whole, and it has no rows for buses without a converter.",

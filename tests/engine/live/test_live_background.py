@@ -2,6 +2,8 @@
 
 import math
 import os
+import subprocess
+import sys
 
 import pytest
 from live_rigs import scenario
@@ -88,3 +90,31 @@ def test_strict_time_names_it_too(start, write, tmp_path):
     run.ends(0)
     assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]
     assert not run.summary["real_time"] and f"{A} took" in run.text
+
+
+@pytest.mark.serial
+def test_strict_time_names_one_slow_node_among_many(start, write, tmp_path):
+    """It overruns 4% of its own rounds, and 0.5% of the fleet's."""
+    write(scenario(200, controllers=8))
+    code = policy(tmp_path, f"if me == '{A}' and round % 25 == 5: burn(0.025)")
+    run = start("out", "--slowdown", 1, *code)
+    run.ends(0, 3)
+    assert not run.summary["real_time"] and f"The code of {A} took longer" in run.text
+
+
+SERVER = """
+import os, time
+while not os.path.exists("job"): time.sleep(0.01)
+while time.process_time() < 0.6: pass
+"""
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other program")
+def test_work_that_is_left_to_a_server_is_named(start, write, tmp_path):
+    write(scenario(100))
+    with subprocess.Popen([sys.executable, "-c", SERVER], cwd=tmp_path) as server:
+        run = start("out", *policy(tmp_path, f"if me == '{A}' and round == 40: open('job', 'w')"))
+        run.process.wait(120)
+        server.kill()
+    assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]

@@ -169,3 +169,20 @@ def test_a_firewall_that_lacks_one_controllers_port_is_a_silence(start, write, m
         for node, peer in (far, "isle-0/1"), ("isle-0/1", far):
             assert first.covered("silence", node=node, peer=peer) == set(range(300))
     assert not first.faults("silence", node="isle-0/3", detail="datagrams")
+
+
+LOSES_SETPOINTS = """
+from gridsieve.engine.live.processes import monitor_worker
+Outlet = monitor_worker.Outlet
+monitor_worker.Outlet = lambda send, *rest: Outlet(lambda _, more: send([], more), *rest)
+"""
+
+
+@pytest.mark.serial
+def test_no_slowdown_is_advised_for_a_plant_that_no_setpoint_reaches(part, write, tmp_path):
+    write(scenario(300))
+    (tmp_path / "sitecustomize.py").write_text(LOSES_SETPOINTS)
+    first = part(0, 2, "--spread")
+    part(1, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
+    first.ends(3)
+    assert "the way between hosts to its plant" in first.text and "--slowdown" not in first.text

@@ -19,7 +19,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.cli import terminal
 from gridsieve.cli.feeds import Feeds
 from gridsieve.engine.live.bulletin import Bulletin
-from gridsieve.records.observations import Broken, MissedBeats, SlowSync
+from gridsieve.records.observations import Broken, Continued, MissedBeats, SlowSync, Stopped
 from gridsieve.tools.feeds.metrics import Metrics
 
 
@@ -136,6 +136,14 @@ def test_a_fault_that_is_observed_piece_by_piece_is_told_once():
     syncs = [SlowSync(*span, "isle-0/1") for span in [(10, 16), (10, 26), (40, 46)]]
     told = [(one.kind, one.round) for one in bulletin.faults([*beats, *syncs])]
     assert told == [("silence", 14), ("silence", 60), ("slow_sync", 10), ("slow_sync", 40)]
+
+
+@pytest.mark.parametrize(("until", "is_slow"), [(161, False), (170, True)])
+def test_a_sync_that_a_stop_held_up_is_no_slow_one(until, is_slow):
+    bulletin, node = Bulletin(scenarios.loads(scenario(200)), 0, [0]), "isle-0/1"
+    told = [*bulletin.faults([Stopped(100, node)])]
+    told += bulletin.faults([SlowSync(99, until, node), Continued(160, node)])
+    assert [one.kind for one in told] == ["stopped", "slow_sync"][: 1 + is_slow]
 
 
 def test_a_host_that_rejoins_tells_of_no_fault_that_it_was_away_for():

@@ -157,6 +157,10 @@ def test_a_stall_need_cover_only_what_no_event_ordered():
         (161, [(100, 160)], "unknown", True),
         (164, [(100, 160)], "stop", False),
         (165, [(100, 160)], "stop", True),
+        (109, [(100, 108)], "stop", False),
+        (109, [(100, 108)], "freeze", False),
+        (109, [(100, 108)], "unknown", True),
+        (115, [(100, 108)], "stop", True),
         (122, [(100, 108), (109, 117), (118, 126)], "stop", True),  # none of these is a pause
     ],
 )

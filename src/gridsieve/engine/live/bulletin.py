@@ -9,10 +9,10 @@ from typing import Any, Final
 import msgspec
 
 from gridsieve.records import observations as seen
-from gridsieve.records.observations import Marked, Mishap, Observation
+from gridsieve.records.observations import SLOW_SYNC_ROUNDS, Marked, Mishap, Observation
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event, Scenario
-from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _MARK_NOTE: Final = re.compile(rb'\n(\[\d+, \d+, \d+, "verdict", "(?!left_out|counted).*)')
 # By observation: its kind, and the rounds for which it must have lasted.
@@ -42,6 +42,7 @@ class Bulletin:
         self._planned: list[tuple[Mishap, int | None]] = []  # the next is the last
         self._alike: Counter[Mishap] = Counter()
         self._spans: dict[tuple[object, ...], tuple[int, int]] = {}  # the latest, by what and whom
+        self._running: dict[str, int] = {}  # since when, by node; and the machine under no name
         self.plan(scenario.events[::-1])
 
     def plan(self, events: Iterable[Event]) -> None:
@@ -67,10 +68,15 @@ class Bulletin:
             if missed_at is None or first < missed_at:
                 yield mishap
 
-    def faults(self, observations: Iterable[Observation]) -> Iterator[Mishap]:
+    def faults(self, observations: list[Observation]) -> Iterator[Mishap]:
         """What lasts is observed piece by piece, and told once."""
         for one in observations:
-            if type(one) in _KINDS:
+            if isinstance(one, seen.Stopped | seen.Continued | seen.Signalled):
+                self._running[one.node] = NEVER if isinstance(one, seen.Stopped) else one.round
+            elif isinstance(one, seen.MonitorGap) and one.until - one.round >= SLOW_SYNC_ROUNDS:
+                self._running[""] = one.until
+        for one in observations:
+            if type(one) in _KINDS and not self._is_of_a_pause(one):
                 kind, shortest = _KINDS[type(one)]
                 node, peer = getattr(one, "node", None), getattr(one, "peer", None)
                 round: int | None = one.round
@@ -87,6 +93,13 @@ class Bulletin:
                 changes: list[Any] = msgspec.json.decode(b"[%s]" % b",".join(found))
                 for round, observer, subject, _, mark, reason, _ in changes:
                     yield Marked(round, nodes[observer], nodes[subject], mark, reason)
+
+    def _is_of_a_pause(self, one: Observation) -> bool:
+        """That stops the thread that syncs. A slow disk shows once it has run again for a while."""
+        if not isinstance(one, seen.SlowSync):
+            return False
+        since = max(self._running.get(name, 0) for name in (one.node, ""))
+        return one.until - since <= SLOW_SYNC_ROUNDS
 
     def _begun(self, key: tuple[object, ...], piece: seen.Lasting, shortest: int) -> int | None:
         """The first round of its span, if this is the piece that makes that long enough."""

@@ -9,6 +9,7 @@ from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering import absent
 from gridsieve.gathering.conclusion import Judge, conclude
+from gridsieve.records import log
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import sizes
 from gridsieve.scenario.model import Scenario
@@ -55,6 +56,7 @@ def fit_to_disk(
     needed = sizes.peak_bytes(scenario, controllers, info.rounds_run, by_host)
     needed *= 1 if info.complete else 2  # the logs then stay beside the tables
     needed += controllers * sizes.STORE_BYTES
+    needed -= sum(path.stat().st_size for path in log.files(out))
     disk = next(one for one in (out, *out.absolute().parents) if one.exists())
     if verdicts.islands is None and len(info.hosts) > 1 and needed > shutil.disk_usage(disk).free:
         note("this disk has no room for all hosts' logs and their tables")

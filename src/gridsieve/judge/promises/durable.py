@@ -58,7 +58,7 @@ class Durable(Check):
                 stored = stores.parse(image)
                 if self._was_wiped_since(node, stored):
                     continue
-                if stored.round < 0 and name in self._copied:
+                if stored.round < 0 and (name in self._copied or case.unrecorded.digests):
                     raise ValueError("it has no sound page, though its controller had committed")
                 faults = [*self._setpoint(node, stored), *self._records(node, stored, damage)]
                 if faults and stored.damaged:

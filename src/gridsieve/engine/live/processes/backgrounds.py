@@ -1,4 +1,4 @@
-"""In strict time: a fork server's watch over what a user's code leaves running after a round.
+"""In strict time: a fork server's watch over a user's code, and what that leaves running.
 
 Where time waits, the plants keep the same account, and wait for that work.
 """
@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.processes.owntime import QUIET, Background
-from gridsieve.engine.live.processes.status import EXPECTED, PID, WOKE, StatusPages
+from gridsieve.engine.live.processes.status import EXPECTED, OVERRUN, PID, WOKE, StatusPages
 from gridsieve.records.observations import Overrun, SlowCode
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
@@ -51,6 +51,9 @@ class BackgroundWatch:
         for worker, node in self._nodes.items():
             if node.due <= position:
                 round = math.floor(position - node.phase + 2 * LOOK) - 1
+                if self._pages.get(worker, OVERRUN):
+                    self._pages.set(worker, OVERRUN, 0.0)
+                    self._tell(Overrun(round, node.name))
                 self._follow(worker, node, round)
                 node.round, node.due = round, round + 2 + node.phase - LOOK
                 if node.own_s or node.busy_s > QUIET * self._period:  # a rest may be short

@@ -194,7 +194,8 @@ class ControllerLoop:
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
                 continue
-            if clock.waits:
+            is_timed = clock.waits or self.stopwatch.sleeper is not None
+            if is_timed:
                 self.stopwatch.start()
             if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
@@ -205,9 +206,9 @@ class ControllerLoop:
             except OSError as error:
                 self._observer.unsent(round, error)
             period, now = clock.period, clock.now()
-            if clock.waits:
+            if is_timed:
                 self.stopwatch.stop(now - woke, period)
-            elif self.meter is not None:
+            if not clock.waits and self.meter is not None:
                 self.meter.end_round(round)
             wires.command(self._command.words, node.setpoint, round)
             self._command.store()

@@ -29,9 +29,9 @@ WOKE: Final = 6  # when it began the round that it is in, on the monotonic clock
 CPU: Final = 7  # its process's CPU seconds shortly before that round
 WRITTEN: Final = 8  # when its disk last changed
 SKIPPING: Final = 9  # the last round that it was too late for, plus one
-OVERRUN: Final = 10  # its own seconds in a round that it overran, until its plant takes the cell
-REAL_COST: Final = 10  # in strict time instead: its mean CPU seconds, if it has a user's policy
+OVERRUN: Final = 10  # its own seconds in a round that it overran, until the cell is taken
 HOME: Final = 11  # the core that the launcher has dealt it, or a plant process
+REAL_COST: Final = 11  # in strict time instead: its mean CPU seconds, if it has a user's policy
 # Of the monitor, in place of those.
 BACKUP: Final = 10  # the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 11

@@ -1,0 +1,13 @@
+# In strict time, one slow node among many passed for real time
+
+It was a known issue. A policy overran 4% of one node's rounds, which was 0.5% of the fleet's, and the run was called real time.
+
+**Cause.** A controller timed its own rounds only where time waits. In strict time the judge had only the missed rounds, which a lack of cores causes too, and so it counted them for the whole fleet.
+
+**Mend.** A node with a user's code times its rounds in strict time too, and its fork server logs each overrun. The rule for each node then applies in both kinds of time. Built-in policies cost no more than before.
+
+**What failed.** My first form named every node in nearly every round. In strict time the page's cell for overruns held the mean cost, which now has another.
+
+**What stays.** Work that the code leaves to a server, and does not wait for, is not counted. The node writes a file in two worlds, and another program burns a core in both. Only in one does it do so because of the file. Nothing that the kernel counts tells them apart, and a busy machine must not be called slow code. `test_work_that_is_left_to_a_server_is_named` runs the first world, and is expected to fail.
+
+**Test.** `test_strict_time_names_one_slow_node_among_many`.
