@@ -18,6 +18,7 @@ from gridsieve.firmware.modbus import Codec, blocks
 from gridsieve.firmware.rig import RigModel
 from gridsieve.records.observations import NoRig
 from gridsieve.scenario.model import Register
+from gridsieve.tools.scratch import scratch_verdict
 
 
 def finish(process, expect):
@@ -243,3 +244,16 @@ def test_a_request_never_splits_a_value_or_spans_a_gap():
     addresses = [*range(0, 140, 2), 142]
     wide = [Register(bus="a", signal="voltage", address=at, type="float32") for at in addresses]
     assert [(run[0].address, len(run)) for run in blocks(wide)] == [(0, 122), (122, 18), (142, 2)]
+
+
+def test_only_a_converters_own_register_widens_the_shares_tolerance(tmp_path):
+    def tolerance(register, amperes):
+        scenario = load(**{"event": [], "rounds": 450, f"rig.registers.{register}.scale": amperes})
+        verdict = scratch_verdict(scenario, tmp_path / f"{register}-{amperes}", simulate_rig=True)
+        assert verdict.promises["agreement"] == "held" or register == 12
+        margins = verdict.findings["agreement"].margins
+        return next(one.limit for one in margins if "true shares" in one.clause)
+
+    assert [load().rig.registers[at].signal for at in (12, 15)] == ["current", "line"]
+    assert tolerance(15, 6) == pytest.approx(usual := tolerance(15, 1), abs=0.005)
+    assert tolerance(12, 6) > usual + 0.02

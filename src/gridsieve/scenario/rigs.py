@@ -55,13 +55,20 @@ def check(scenario: Scenario, place: Place) -> None:
 
     # A setpoint is rounded too, at a limit by up to a whole step, and that shows in the voltage.
     volts = _step(rig, "voltage", highest) + 2 * _step(rig, "setpoint", highest)
-    amperes, island = max(_step(rig, "current"), _step(rig, "line")), scenario.islands[0]
+    island = scenario.islands[0]
     stated: list[SensorSheet | OwnSensors] = [scenario.sensors, *island.converters, *island.meters]
     for sensors in stated:
         if sensors.resolution_v is not None:
             sensors.resolution_v = max(sensors.resolution_v, volts)
-        if sensors.resolution_a is not None:
-            sensors.resolution_a = max(sensors.resolution_a, amperes)
+    ammeters = [_step(rig, "current", bus=bus.name) for bus in island.converters]
+    usual = scenario.sensors.resolution_a = max(scenario.sensors.resolution_a, min(ammeters))
+    for bus, amperes in zip(island.converters, ammeters, strict=True):
+        if amperes > (usual if bus.resolution_a is None else bus.resolution_a):
+            bus.resolution_a = amperes
+
+
+def coarsest_amperes(rig: Rig) -> float:
+    return max(_step(rig, "current"), _step(rig, "line"))
 
 
 def check_event(event: Event, place: Place) -> None:
@@ -108,12 +115,12 @@ def _check_registers(rig: Rig, highest_volts: float, place: Place) -> None:
             raise (here / "scale").error(cause)
 
 
-def _step(rig: Rig, name: str, highest: float = 0.0) -> float:
+def _step(rig: Rig, name: str, highest: float = 0.0, bus: str | None = None) -> float:
     steps = [
         max(abs(register.scale) * _FLOAT_STEP, highest * _FLOAT_PRECISION)
         if register.type == "float32"
         else abs(register.scale)
         for register in rig.registers
-        if register.signal == name
+        if register.signal == name and bus in (None, register.bus)
     ]
     return max(steps, default=0.0)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Generic, NamedTuple, TypeVar
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from gridsieve.scenario.model import Island, OwnConverter, OwnSensors, Settings
+from gridsieve.scenario.rigs import coarsest_amperes
 
 if TYPE_CHECKING:
     import numpy as np
@@ -37,6 +38,8 @@ class DataSheet(NamedTuple, Generic[T]):
 
 
 def by_node(settings: Settings, island: Island) -> list[DataSheet[float]]:
+    """A node has one step for all of its currents, so on a rig that covers every register's."""
+    amperes = coarsest_amperes(settings.rig) if settings.rig else 0.0
     usual = asdict(settings.sensors) | asdict(settings.converters) | {"droop": island.droop}
 
     def sheet(node: OwnSensors, base_kw: float) -> DataSheet[float]:
@@ -44,10 +47,16 @@ def by_node(settings: Settings, island: Island) -> list[DataSheet[float]]:
         keys = {key: usual[key] if own.get(key) is None else own[key] for key in KEYS}
         keys["integral_hz"] = keys["integral_hz"] or _INTEGRAL_CORNER * keys["voltage_loop_hz"]
         keys["voltage_step"] = keys.pop("resolution_v") / island.volts
-        keys["current_step"] = keys.pop("resolution_a") * island.volts / (1000 * base_kw)
+        step = max(keys.pop("resolution_a"), amperes)
+        keys["current_step"] = step * island.volts / (1000 * base_kw)
         return DataSheet(**{key: float(value) for key, value in keys.items()})
 
     return list(map(sheet, [*island.converters, *island.meters], island.base_kw))
+
+
+def of_ammeters(settings: Settings, island: Island) -> list[DataSheet[float]]:
+    """With the step of each converter's own ammeter, whatever other registers a rig has."""
+    return by_node(replace(settings, rig=None), island)
 
 
 def as_arrays(settings: Settings, island: Island) -> DataSheet[NDArray[np.float64]]:
