@@ -95,7 +95,9 @@ class History:
         self.segments, self._firsts, outlines = found.spans, found.firsts, found.telling
         lasts = {(one.key.host, one.key.incarnation): one for one in outlines}
         ends = list(lasts.values())
-        logged = [injected for one in outlines for injected in one.injected]
+        withdrawn = renumbering.withdrawn(outlines)
+        logged = [own for one in outlines for own in one.injected if own.id not in withdrawn]
+        saved = (one for one in saved if one.id not in withdrawn)
         self._overruns: dict[int, int] = {}  # by host that missed the stop, how far it ran
         start = next((one.start for one in outlines if one.start), Start(engine="live"))
         self._homes = {name: at for at, host in enumerate(start.hosts) for name in host.islands}

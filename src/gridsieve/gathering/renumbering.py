@@ -7,13 +7,16 @@ import json
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from itertools import groupby
 
 from msgspec.structs import replace
 
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.observations import Observation, OrderPosted, OrdersRead, Postponed
+from gridsieve.records.observations import ByKind, Observation, OrderPosted, OrdersRead, Postponed
 from gridsieve.records.orders import EventId, EventName
 from gridsieve.records.parcel import Parcel
+from gridsieve.records.segment import Segment
+from gridsieve.system.rounds import NEVER
 
 Liars = dict[tuple[int, str], int]  # by a start's number and a liar: the index, where it differs
 
@@ -44,6 +47,20 @@ def observations(
                 yield from (replace(seen, order=one) for one in orders if one is not None)
             case _:
                 yield seen
+
+
+def withdrawn(outlines: list[Segment]) -> set[EventId]:
+    """The events that get no index. One stays if a worker that was behind still had it in time."""
+    ids = {id for one in outlines for id in one.withdrawn}
+    ends = {own.id: own.event.until or NEVER for one in outlines for own in one.injected}
+    for _, own in groupby(outlines if ids else [], lambda one: (one.key.host, one.key.incarnation)):
+        life = list(own)
+        reads = ByKind(seen for one in life for seen in one.observations)[OrdersRead]
+        numbers = {own.name.source: own.number for one in life for own in one.numbered}
+        for id in ids.intersection(numbers):
+            if any(one.order >= numbers[id] and one.round < ends[id] for one in reads):
+                ids.remove(id)
+    return ids
 
 
 def liars(names: Mapping[int, EventName], agenda: Agenda) -> Liars:

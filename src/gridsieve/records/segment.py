@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from gridsieve.records.info import Cell, Pace, PublicKeys, RunInfo
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Heard, Observation
-from gridsieve.records.orders import End, Injected, Numbered
+from gridsieve.records.orders import End, EventId, Injected, Numbered
 
 PLANT: Final = -1
 BACKUP_CANDIDATES: Final = 3
@@ -142,6 +142,7 @@ class Segment(Struct, omit_defaults=True):
     start: Start | None = None
     injected: list[Injected] = []
     numbered: list[Numbered] = []
+    withdrawn: list[EventId] = []  # events that were over when each host that was to act had them
     paces: list[Pace] = []
     failures: list[str] = []
     failed_round: int | None = None  # the first that they may have affected, if that is known

@@ -169,7 +169,8 @@ def test_one_machine_withdraws_an_event_whose_sync_outlasts_its_rounds(tmp_path,
     with own.saving(tmp_path, "run"), pytest.raises(InputError, match="will not happen"):
         own.inject('{do = "trip", nodes = ["isle-0/1"], for = 30}', *ALONE)
     assert not list(orders.read(tmp_path, "run"))
-    assert not any(call.args for call in recorder.add.call_args_list)
+    logged = [item for call in recorder.add.call_args_list for item in call.args]
+    assert logged == [own.book.known[0].id]
 
 
 def test_news_from_after_the_stop_of_a_cell_that_is_behind_is_void(tmp_path):
@@ -188,3 +189,21 @@ def test_a_host_that_hears_late_logs_when_the_stop_was_given_and_what_it_said(
     own.hear(Stop(4051, "asked", host=origin, confirmed=1250))
     own.log_stop(recorder := Mock())
     recorder.add_stop.assert_called_once_with(4002, confirmed)
+
+
+@pytest.mark.parametrize(
+    ("starts", "is_void"),
+    [({2: 5200, 3: 5300}, True), ({2: 5200, 3: 5051}, False), ({2: 5200}, False)],
+)
+def test_an_event_is_withdrawn_if_it_was_over_on_each_host_that_was_to_act(
+    tmp_path, starts, is_void
+):
+    model = scenarios.loads('rounds = 9000\n[[island]]\nname = "i"\ncontrollers = 5')
+    model.islands[0].links = [(str(at), str((at + 1) % 5)) for at in range(5)]
+    attach_workers(own := dispatcher(tmp_path, 0, 5, model, spread=True, slowdown=1))
+    own.book.needed = 1
+    with own.saving(tmp_path, "run"), pytest.raises(InputError, match="will not happen") as error:
+        table = '{do = "link", links = [["i/2", "i/3"]], loss = 0.1, for = 9}'
+        own.inject(table, Peers().rounds, lambda *_: starts)
+    logged = [item for call in own._running.recorder.add.call_args_list for item in call.args]
+    assert (own.book.known[0].id in logged) == is_void == ("on others" not in str(error.value))

@@ -1,5 +1,6 @@
 """An isolation that was announced must outlast its host."""
 
+import json
 import shutil
 import signal
 from subprocess import TimeoutExpired
@@ -199,3 +200,25 @@ def test_host_0_tells_what_counts_of_the_rounds_after_a_stop_that_failed(part, w
     cut.unlink()
     first.ends(0, 3)
     assert first.isolations() and "isle-0/1 isolated by" in first.text
+
+
+@pytest.mark.serial
+def test_isolations_that_were_held_back_are_told_once_after_a_restart(part, write, tmp_path):
+    lies = hijack(10, "isle-1/0"), hijack(300, "isle-1/1")
+    write(scenario(ENDLESS, *lies, islands=2, controllers=8))
+    (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
+    options = {"env": {"PYTHONPATH": str(tmp_path)}}
+    first, second = part(0, 2, "--feed", "feed.jsonl", **options), part(1, 2, **options)
+    first.says("isle-1/0 isolated by")
+    (cut := tmp_path / "cut").touch()
+    own = [second.out / "host-1"]
+    wait_for(lambda: any(one.outline().rounds > 350 for one in log.index(own).values()))
+    second.kill(first)
+    cut.unlink()
+    part(1, 2, **options)
+    first.says("isle-1/1 isolated by")
+    operator.stop(first.out)
+    first.ends(0, 3)
+    lines = map(json.loads, (tmp_path / "feed.jsonl").read_text().splitlines())
+    told = [(one["observer"], one["subject"]) for one in lines if one["type"] == "isolation"]
+    assert sorted(told) == sorted(first.isolations())

@@ -148,6 +148,7 @@ class Dispatcher:
                 if self._alone:
                     self.book.withdrawn |= late
                     self._posted |= dict.fromkeys(late, self._rounds)
+                    self._running.recorder.add(*late)
                 else:
                     self._running.recorder.add(*late.values())
             self._running = None
@@ -269,13 +270,12 @@ class Dispatcher:
         """A host carries it out only after a sync. Returns those that do not answer."""
         event, deadline = injected.event, time.monotonic() + CONFIRMING_S
         awaited, unanswered = self._time().actors(event), Counter[int]()
+        starts: dict[int, int] = {}
         while asked := {host for host in awaited if unanswered[host] < _TRIES}:
             told = ask(asked - {self._host}, injected.id) | {self._host: self.posted(injected.id)}
             unanswered.update(asked - told.keys())
-            starts = {host: start for host in asked if (start := told.get(host)) is not None}
+            starts |= {host: start for host in asked if (start := told.get(host)) is not None}
             awaited -= starts.keys()
-            if (last := max(starts.values(), default=event.at)) > event.at:
-                raise InputError(self._late(event, last))
             if unsaved := awaited & told.keys():
                 if time.monotonic() > deadline:
                     raise InputError(
@@ -283,15 +283,25 @@ class Dispatcher:
                         f"is not confirmed. It may still happen, from round {event.at} on"
                     )
                 time.sleep(_LOOK_S)
+        if (last := max(starts.values(), default=event.at)) > event.at:
+            is_void = not awaited and self._is_over(event, min(starts.values()))
+            with self.changed:
+                if is_void and self._running is not None:
+                    self._running.recorder.add(injected.id)
+            raise InputError(self._late(event, last, self._alone or is_void))
         return awaited
+
+    def is_missed(self, event: Event, rounds: int) -> bool:
+        """Whether it is over after so many, and no other host was to carry it out."""
+        return self._is_over(event, rounds) and self._time().actors(event) == {self._host}
 
     def _is_over(self, event: Event, round: int) -> bool:
         until = None if event.kind.target == "process" else event.until  # no signal is left out
         return round >= min(until or self._rounds, self._rounds)
 
-    def _late(self, event: Event, start: int) -> str:
+    def _late(self, event: Event, start: int, everywhere: bool) -> str:
         fate = "will not happen" if self._is_over(event, start) else f"begins by round {start}"
-        where = "" if self._alone else " on the slowest host, and may begin sooner on others"
+        where = "" if everywhere else " on the slowest host, and may begin sooner on others"
         return (
             f"the event was due in round {event.at}, and was saved too late for that, so it is "
             f"not confirmed. It {fate}{where}"

@@ -23,7 +23,7 @@ from gridsieve.records.observations import (
     Snapshot,
     StoreFound,
 )
-from gridsieve.records.orders import End, Injected, Numbered
+from gridsieve.records.orders import End, EventId, Injected, Numbered
 from gridsieve.records.segment import (
     DATES,
     Segment,
@@ -63,7 +63,8 @@ class Recorder:
         self._next = Segment(key, start=start)
         self._cpu_s = {0: -time.process_time()}  # by fork server
 
-    def add(self, *items: Observation | Injected | Numbered) -> None:
+    def add(self, *items: Observation | Injected | Numbered | EventId) -> None:
+        """An id withdraws its event."""
         with self._lock:
             for item in items:
                 if isinstance(item, Injected):
@@ -72,6 +73,8 @@ class Recorder:
                 elif isinstance(item, Numbered):
                     self._next.numbered.append(item)
                     self._numbered.append(item)
+                elif isinstance(item, EventId):
+                    self._next.withdrawn.append(item)
                 elif isinstance(item, Snapshot):
                     self._snapshot_rounds.pop(item.island, None)
                     if item.data is not None:

@@ -3,6 +3,8 @@
 import math
 import time
 from contextlib import suppress
+from itertools import groupby
+from operator import attrgetter
 
 from gridsieve.engine.live.bulletin import Bulletin
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
@@ -19,10 +21,12 @@ from gridsieve.engine.live.startup import Startup
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import SimulatorError
+from gridsieve.records import log
 from gridsieve.records.info import LAST_MOMENTS_S, RunInfo
 from gridsieve.records.observations import (
     Behind,
     Broken,
+    ByKind,
     Failed,
     Isolated,
     Killed,
@@ -69,12 +73,25 @@ class Supervision:
         self._embargo = Embargo()
         self._after_the_stop: list[tuple[str, Observation]] = []  # each with its island
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
+        self._earlier: list[Isolated] = []  # likewise, to be told again
+        self._isolations: set[Observation] = set()  # that have been told
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
         self._laggards = Laggards(part.names, part.layout.cell, part.period())
         self._lag_words = ""  # as they were last shown
         self._slowest = 0  # the rounds that every cell has done, as far as is known here
         self._sound = 0  # the rounds that are known to have been run before any failure
+
+    def recall(self) -> None:
+        """The isolations of this host's earlier starts, which host 0 may never have heard of."""
+        entries, cut = log.index([self._part.folder]), math.inf
+        own = self._held.of_host(self._part.host)
+        for first, keys in groupby(reversed(own), attrgetter("incarnation")):
+            seen = ByKind(one for key in keys for one in entries[key].outline().observations)
+            self._earlier += (one for one in seen[Isolated] if one.round < cut)
+            cut = first
+        if self._part.host:  # its own feed may have them
+            self._isolations.update(self._earlier)
 
     def record(self, running: Running, startup: Startup) -> bool:
         """Log the run to its end. Returns whether it goes on without this host."""
@@ -263,22 +280,21 @@ class Supervision:
                 case Overrun():
                     recorder.add(seen)
                     self._lag.charge(seen)
-                case Isolated():
-                    shown.append(seen)
                 case Killed() if not self._interrupts.interrupted:  # else it was the same signal
                     recorder.add(seen)
                     text = f"round {seen.round}: {seen.node} was killed, and stays down"
                     shown.append(Note(seen.round, text))
                 case Thinned():
                     self._to_thin.append(seen)
-                case Note() | Broken():
+                case Note() | Broken() | Isolated():
                     recorder.add(seen)
                     shown.append(seen)
                 case _:
                     recorder.add(seen)
-        if self._to_thin and self._peers.is_backed_up():
+        if (self._to_thin or self._earlier) and self._peers.is_backed_up():
             recorder.add(*self._to_thin)
-            self._to_thin = []
+            shown += self._earlier
+            self._to_thin, self._earlier = [], []
         if not self._part.alone:
             shown = self._embargo.hold(shown) + self._embargo.release(self._peers.backup_has)
         self._share(shown)
@@ -286,8 +302,9 @@ class Supervision:
     def _share(self, shown: list[Observation]) -> None:
         for injected in self._dispatcher.book.ready[self._injections :]:
             self._injections += 1
-            self._bulletin.plan([injected.event])
-            self._progress.injected(injected.event)
+            if not self._dispatcher.is_missed(injected.event, self._sound):
+                self._bulletin.plan([injected.event])
+                self._progress.injected(injected.event)
         news = []
         for seen in shown + self._peers.exchange(shown):
             if (island := _island(seen)) and self._dispatcher.is_after_the_stop(seen.round, island):
@@ -307,6 +324,9 @@ class Supervision:
         self._progress.wait()
 
     def _tell(self, news: list[Observation]) -> None:
+        news = [one for one in news if not (isinstance(one, Isolated) and one in self._isolations)]
+        if self._part.host == 0 and not self._part.alone:
+            self._isolations.update(one for one in news if isinstance(one, Isolated))
         self._progress.news(news)
         for seen in news:
             self._show(seen)

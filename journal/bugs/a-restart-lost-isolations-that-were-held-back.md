@@ -1,0 +1,11 @@
+# A restart lost the isolations that a host had not yet passed on
+
+A model that tested several hosts cut one off, let it isolate a liar, and killed it 7 s later. It rejoined on its own disk. The tables had four isolations, and no feed or terminal ever told them. The same happened if host 0 was away.
+
+**Cause.** News was only in memory, and since [it waits for a backup](an-announced-isolation-was-lost-with-its-host.md) it can be of any age.
+
+**Mend.** A host logs its isolations as news too. At a restart it passes all of them on again once its backup has the log, and host 0 tells each only once. A mark of how far host 0 had heard was weighed, but that too can be lost, or host 0 with it.
+
+**What stays.** Marks and faults from before the restart are not told again, nor is anything after the loss of the disk.
+
+**Test.** `test_isolations_that_were_held_back_are_told_once_after_a_restart`.
