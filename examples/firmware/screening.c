@@ -9,7 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32 };
+enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32, STRIKES = 5, SETTLING_ROUNDS = 30 };
 enum mark { TRUSTED, SUSPECT, FAULTY, HIJACKED };
 
 static double next(void)
@@ -22,22 +22,27 @@ static double next(void)
 
 /* Converters share the load, so an honest estimate is near the share that its sender measures.
  * A message that is far off is not used, and five in a row isolate the sender. A sender whose
- * readings are off its droop line has a broken sensor instead. */
+ * readings are off its droop line has a broken sensor instead. Once that is mended, its estimate
+ * needs a while to come back. */
 static enum mark screen(int index, long sent, double gap, double droop_miss, int *usable)
 {
     *usable = 1;
 #ifndef NO_DEFENCE
-    static int strikes[MOST_NODES];
-    static long newest[MOST_NODES];
-    int broken = fabs(droop_miss) > 0.006;
-    *usable = fabs(gap) < 0.25 && !broken;
-    if (sent > newest[index])
-        strikes[index] = *usable ? 0 : strikes[index] + 1;
+    static int lies[MOST_NODES], faults[MOST_NODES];
+    static long newest[MOST_NODES], settled[MOST_NODES];
+    int broken = fabs(droop_miss) > 0.006, far = fabs(gap) >= 0.25;
+    *usable = !far && !broken;
+    if (sent > newest[index]) {
+        faults[index] = broken ? faults[index] + 1 : 0;
+        if (faults[index] >= STRIKES)
+            settled[index] = sent + SETTLING_ROUNDS;
+        lies[index] = far && sent >= settled[index] ? lies[index] + 1 : 0;
+    }
     newest[index] = sent;
-    if (strikes[index] >= 5 && broken)
+    if (faults[index] >= STRIKES)
         return FAULTY;
-    if (strikes[index] >= 5) {
-        strikes[index] = 0; /* it is listed again only once it has been reinstated */
+    if (lies[index] >= STRIKES) {
+        lies[index] = 0; /* it is listed again only once it has been reinstated */
         return HIJACKED;
     }
 #endif

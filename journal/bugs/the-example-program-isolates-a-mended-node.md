@@ -1,6 +1,7 @@
 # The example program isolates a node whose sensor is mended
 
-**Open.** A model that tested the connectors found this, in 0.4.0 too. 12 of its 90 drawn runs with `examples/firmware/screening.c` had a false isolation, and the verdict rightly said so.
+A model that tested the connectors found this, in 0.4.0 too. 12 of its 90 drawn runs with `examples/firmware/screening.c` had a false isolation, and the verdict rightly said so.
 
-The program counts strikes for a broken sensor and for a lie together. After a repair the readings are sound while the estimate is still off, so the old strikes isolate the node at once.
-No mend was tried. The expected failure is `test_the_example_isolates_no_node_whose_sensor_is_mended`.
+The program counted strikes for a broken sensor and for a lie together. After a repair the readings are sound while the estimate is still off, so the old strikes isolate the node at once.
+
+It now counts them apart, and counts no lie for 30 rounds after a fault. Six runs with a mended bias had three false isolations each before, and none after. The test is `test_the_example_isolates_no_node_whose_sensor_is_mended`.

@@ -182,6 +182,17 @@ class Alert(Average):
         return Finding(HIJACKED, "no share") if neighbor.message.est_share == 0 else None
 
 
+def test_a_detectors_node_also_leaves_out_a_liar_that_others_isolated(tmp_path):
+    run = four_steady(tmp_path, OFF, LIAR | {"until": 270}, program=[], control={"policy": Alert})
+    assert marks_on(run, "isle/2").query("observer == 'isle/0'").verdict.iloc[-1] == "suspect"
+    assert run.verdict.promises["caught"] == "held"
+
+
+def test_the_example_takes_no_converter_at_its_limit_for_a_broken_one(tmp_path):
+    trip = {"at": 250, "until": 350, "do": "trip", "nodes": ["isle/2"]}
+    assert {*example(tmp_path, event=[trip]).frame("verdicts").verdict} == {"trusted"}
+
+
 @pytest.mark.parametrize("tables", [{}, {"program": [], "control": {"policy": Alert}}])
 @pytest.mark.parametrize(("until", "fault"), [(253, OVERTAKEN), (260, OFF | {"until": 258})])
 def test_no_mark_is_due_for_lies_that_were_never_shown(tmp_path, until, fault, tables):
@@ -205,7 +216,6 @@ def test_a_gap_is_not_taken_for_its_trust_in_a_broken_sensor(tmp_path, gap):
     assert example(tmp_path, event=events, rounds=450).verdict.promises["caught"] == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fault's strikes count as a lie's")
 def test_the_example_isolates_no_node_whose_sensor_is_mended(tmp_path):
     fault = {"at": 250, "until": 300, "do": "sensor", "sensor": "current", "fault": "bias"}
     for node in "024":
@@ -219,7 +229,6 @@ def test_its_node_leaves_out_no_honest_neighbor_after_a_crash(tmp_path):
     assert set(example(tmp_path, event=[crash]).frame("verdicts").verdict) == {"stale", "trusted"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrapper is watched")
 def test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run(shell):
     """It works for a while first, so that its wrapper is asleep when the run looks."""
     (shell.folder / "fw.py").write_text(

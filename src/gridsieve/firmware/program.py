@@ -11,6 +11,7 @@ import subprocess
 import time
 import weakref
 from contextlib import suppress
+from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
@@ -141,9 +142,11 @@ class Pipes:
 
     def check_alive(self, deadline: float) -> None:
         """Raise if it has crashed since its last answer. It has until the deadline to rest."""
-        while (found := _condition(self._shared[_PID]))[0] in _BUSY and time.monotonic() < deadline:
+        pid = self._shared[_PID]
+        # One look can miss both a child that dies and the wrapper that this wakes.
+        while time.monotonic() < deadline and (_is_busy(pid) or _is_busy(pid)):
             time.sleep(_LOOK_S)
-        state, status = found
+        state, status = _condition(pid)
         if state == _DEAD and status and not self.owes():
             raise self.failure(children.ending(os.waitstatus_to_exitcode(status)))
 
@@ -309,6 +312,17 @@ def _condition(pid: int) -> tuple[bytes, int]:
         columns = file.read().rpartition(b")")[2].split()
         return columns[0], int(columns[_STATUS_COLUMN])
     return _DEAD, 0
+
+
+def _is_busy(pid: int) -> bool:
+    """Whether any thread of a process, or of one below it, is at work."""
+    with suppress(OSError):  # one has just ended
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            if _condition(int(thread.name))[0] in _BUSY:
+                return True
+            if any(_is_busy(int(child)) for child in (thread / "children").read_bytes().split()):
+                return True
+    return False
 
 
 def _is_whole(line: bytes) -> bool:

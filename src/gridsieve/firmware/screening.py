@@ -33,7 +33,6 @@ class ProgramPolicy(Policy):
         if replaced.screens():
             raise SimulatorError(BOTH_SCREEN)
         super().__init__(replaced.site, replaced.options)
-        self.is_program = True
         self.listed: list[int] = []  # the neighbors in this round's line, by index
         self._hearings: Counter[int] = Counter()  # by slot: the lines since others isolated it
         self._process, self._replaced = process, replaced

@@ -41,6 +41,11 @@ def policy(scenario: Scenario) -> type[Policy]:
     return POLICIES.get(spec) or load(spec, Policy)
 
 
+def detects(kind: type[Policy]) -> bool:
+    """Whether it has a ``judge`` of the user's."""
+    return all(kind.judge is not ours.judge for ours in (Policy, *POLICIES.values()))
+
+
 def specs(scenario: Scenario) -> list[str]:
     """Each plug-in that the scenario names: a ``file.py:Class``, or a class of the caller's."""
     policies = (scenario.control_of(island).policy for island in scenario.islands)
