@@ -10,5 +10,17 @@ The test is `test_stealth_knows_a_detectors_limit_after_its_warm_up`.
 The trials take time in proportion to the event's round, so only a run's first 6,000 rounds are played. A detector that counts more calls than that before it judges still fools the attack.
 My first version made a node's later hijacks do their trials within a round. A model that tested it found that a slow detector then cost a live run its verdict.
 So all planned trials are now made at the node's start, as `test_stealth_makes_the_trials_for_all_its_events_before_the_run` shows. After an injection or a live restart the clock is running, and only the first 100 rounds are played. That is enough for a warm-up that goes by the round's number.
-A program that screens cannot be copied, so `stealth` tries its lies on the island's policy instead. I did not start further copies of it, since a program may write files or own a device.
-The xfails are `test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up` and `test_stealth_stays_within_what_the_program_accepts`.
+
+## Three more cases, and their common cause
+
+A very long warm-up, a limit that is narrowest in the middle, and a program that screens all still seemed to catch it. In each, the trial was not the real thing. Reading for that cause showed two more: the real message had a gross false reading that no trial had, and the imagined detector was never prepared and heard one neighbor only, so that `trust` got no lie at all.
+
+- One more detector, the scout, hears the whole lie from the first event to the last, up to 160 rounds ahead of the run. Each objection takes a fifth off the lie. It costs at most two imagined rounds in a real one.
+- False readings are tried like false estimates, and the imagined detector hears all its neighbors.
+- The trials run on each kind of detector that the neighbors have, and so on copies of a program. That costs some dozens of starts. A program that cannot run twice ends the run with 3, which is better than a pass that tested nothing.
+
+I wanted the scout to replace the two trials at the ends, and the 6,000 rounds. I did not build that: a detector that never forgets would talk the lie down to nothing, and sizing it anew means a replay within one live round.
+
+In 21 runs (seven detectors, three timings), the liar was marked in 8 before, and in COUNT after. The tests are in `test_attacks_and_plug_ins.py`, and `test_stealth_stays_within_what_the_program_accepts`.
+
+**Still open.** The imagined grid does not answer the lie. Where a detector lets a large voltage lie pass, the real grid runs away, and that can give the liar away: `test_stealth_knows_what_its_lie_does_to_the_grid`. After an injection or a restart, the scout has also counted fewer calls than the real detectors.

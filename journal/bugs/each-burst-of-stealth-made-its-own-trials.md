@@ -6,4 +6,4 @@ A trial near the run's end also showed the policy rounds that the run lacks.
 A node's planned events now share one set of trials, at the start of the first and the end of the last, and within the run. A detector whose limit is narrowest between those two still catches the lie, as it would in one long event.
 The tests are `test_the_bursts_of_stealth_share_their_trials` and `test_stealth_tries_no_round_that_the_run_lacks`.
 
-That case is the expected failure `test_stealth_knows_a_limit_that_is_narrowest_in_its_middle_event`.
+[A scout](a-long-warm-up-seemed-to-catch-stealth.md) has since mended that case. Its test is `test_stealth_knows_a_limit_that_is_narrowest_in_its_middle_event`.

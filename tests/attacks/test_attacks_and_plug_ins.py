@@ -66,7 +66,6 @@ def test_after_a_live_restart_its_trials_skip_the_early_rounds():
     assert second_life < 0.6 * first_life
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its trials skip rounds after 6,000")
 def test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up():
     assert proofs(run([STEALTH], f"{PLUG_INS}:Sleeper", 6400, warm_up=6300, counts=True)) == set()
 
@@ -111,7 +110,21 @@ def test_the_bursts_of_stealth_share_their_trials():
     assert bursts.min() - whole.max() < 2 * (whole.min() - before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries only the first and last")
 def test_stealth_knows_a_limit_that_is_narrowest_in_its_middle_event():
     events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 420, 750)]
     assert proofs(run(events, f"{PLUG_INS}:Wary", 820)) == set()
+
+
+def test_stealth_tries_its_false_readings_too():
+    done = run([STEALTH], f"{PLUG_INS}:Ammeter")
+    assert proofs(done) == set() and done.verdict.liars
+
+
+def test_stealth_lies_to_a_detector_that_compares_its_neighbors():
+    done = run([STEALTH], "trust")
+    assert share_lie(done) > 0.02 and done.verdict.liars[0].fate == "unnoticed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its imagined grid stays at rest")
+def test_stealth_knows_what_its_lie_does_to_the_grid():
+    assert proofs(run([STEALTH], "observer")) == set()

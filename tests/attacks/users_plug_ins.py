@@ -90,3 +90,10 @@ class Wary(Average):
         if 400 <= own.round < 500 and abs(neighbor.message.est_share - own.est_share) > 0.1:
             return Finding(HIJACKED, "far off")
         return None
+
+
+class Ammeter(Average):
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        miss = sent.voltage + self.site.grid.droop * sent.share - sent.setpoint_before
+        return Finding(HIJACKED, "off its droop line") if abs(miss) > 0.02 else None

@@ -57,7 +57,6 @@ def test_malware_that_copies_the_policy_works_on_its_node(tmp_path):
     assert run.verdict.liars[0].first_lie == 250
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stealth cannot try out a program")
 def test_stealth_stays_within_what_the_program_accepts(tmp_path):
     stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
     assert example(tmp_path, event=[stealth], rounds=400).verdict.liars[0].fate == "unnoticed"

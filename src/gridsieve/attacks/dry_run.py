@@ -3,14 +3,18 @@
 This is what knowing the code amounts to, and it works on a user's own policy as well.
 """
 
+from collections.abc import Callable, Sequence
 from typing import Final, final
 
-from gridsieve.attacks.attack import Attack, Pair
+from gridsieve.attacks.attack import Attack
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.control.sample import Sample
 from gridsieve.scenario.model import Event
+
+Lie = tuple[float, float, float, float]  # in the estimates of voltage and share, and the readings
+Detector = Callable[[Policy], Policy]  # makes one that a neighbor runs, from the island's policy
 
 _VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined grid rests, with no current on its lines
 _BISECTIONS: Final = 8
@@ -19,47 +23,67 @@ _LONG: Final = 160  # rounds for which a lie must pass to count as one that can 
 _CREEP: Final = 40  # rounds over which it is brought in
 _REHEARSED: Final = 6000  # of the run's first rounds, at most, are played before a trial
 _HURRIED: Final = 100  # or so many while the clock runs, when long trials would cost rounds
+_RETREAT: Final = 0.8  # what is left of a lie after each objection to it
+
+
+def same(policy: Policy) -> Policy:
+    return policy
 
 
 @final
 class Trials:
     """For some events of one node, which share the results: a burst is an event too.
 
-    A lie is tried at the start of the first and the end of the last, as limits may change.
+    A lie is sized at the start of the first and the end of the last. A scout then tells it from
+    the one to the other, ahead of the run, and takes back as much as a detector objects to.
     """
 
-    def __init__(self, events: list[Event], rounds: int, hurried: bool) -> None:
+    def __init__(
+        self, events: list[Event], rounds: int, hurried: bool, detectors: Sequence[Detector]
+    ) -> None:
         self._first = min([event.at for event in events], default=0)
         self._until = min(max([event.until or rounds for event in events], default=0), rounds)
-        self._rounds = rounds
+        self._rounds, self._detectors = rounds, detectors
         self._played = _HURRIED if hurried else _REHEARSED
-        self._forgiven: dict[Pair, bool] = {}
-        self._reached: dict[Pair, float] = {}
+        self._forgiven: dict[Lie, bool] = {}
+        self._reached: dict[Lie, float] = {}
+        self._scouts: dict[Lie, _Trial] = {}
 
-    def forgives(self, attack: Attack, voltage: float, share: float) -> bool:
-        """Whether this lie passes once, out of the blue."""
-        if (voltage, share) not in self._forgiven:
-            self._forgiven[voltage, share] = all(
-                self._passes(attack, voltage, share, [1.0], start) for start in self._starts(1)
-            )
-        return self._forgiven[voltage, share]
+    def forgives(self, attack: Attack, lie: Lie, rounds: int = 1) -> bool:
+        """Whether this lie passes for so many rounds, out of the blue."""
+        if lie not in self._forgiven:
+            trials = [self._trial(attack, lie, start) for start in self._starts(rounds)]
+            self._forgiven[lie] = not any(one.objects(1.0) for one in trials for _ in range(rounds))
+        return self._forgiven[lie]
 
-    def reach(self, attack: Attack, voltage: float, share: float) -> float:
+    def reach(self, attack: Attack, lie: Lie) -> float:
         """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
-        if (voltage, share) not in self._reached:
-            self._reached[voltage, share] = self._bisect(attack, voltage, share)
-        return self._reached[voltage, share]
+        if lie not in self._reached:
+            self._reached[lie] = self._bisect(attack, lie)
+        return self._reached[lie]
 
-    def _bisect(self, attack: Attack, voltage: float, share: float) -> float:
-        course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
+    def scout(self, attack: Attack, lie: Lie) -> float:
+        """The fraction of this lie that has passed so far. Call it once in each round."""
+        is_new = lie not in self._scouts
+        if is_new:
+            self._scouts[lie] = self._trial(attack, lie, self._starts(_LONG)[0])
+        trial = self._scouts[lie]
+        trial.round = max(trial.round, attack.round)
+        goal = self._played if is_new else min(trial.round + 2, attack.round + _LONG)
+        while trial.links and trial.round < min(goal, self._until - 1):
+            if trial.objects(trial.crept()):
+                trial.retreat()
+        return trial.size
+
+    def _bisect(self, attack: Attack, lie: Lie) -> float:
         most = 1.0
         for start in self._starts(_LONG):
-            if self._passes(attack, most * voltage, most * share, course, start):
+            if self._trial(attack, lie, start).passes(most):
                 continue
             most, refused = 0.0, most
             for _ in range(_BISECTIONS):
                 middle = (most + refused) / 2.0
-                if self._passes(attack, middle * voltage, middle * share, course, start):
+                if self._trial(attack, lie, start).passes(middle):
                     most = middle
                 else:
                     refused = middle
@@ -69,33 +93,73 @@ class Trials:
         first = max(min(self._first, self._rounds - 1 - length), _LEAD_IN)
         return sorted({first, max(first, self._until - 1 - length)})
 
-    def _passes(
-        self, attack: Attack, voltage: float, share: float, course: list[float], start: int
-    ) -> bool:
-        judge = attack.new_policy()
-        if not judge.site.neighbors or type(judge).judge is Policy.judge:
-            return True
-        own = Own(judge.site, [])
-        liar = own.neighbors[0]
-        sender = attack.new_policy(liar.index)
-        theirs = Own(sender.site, [])
-        lead_in = start - _LEAD_IN
-        for round in [
-            *range(min(lead_in, self._played)),
-            *range(lead_in, start + len(course)),
-        ]:
-            part = course[round - start] if round >= start else 0.0
-            _at_rest(judge, own, round)
-            message = _at_rest(sender, theirs, round)
-            sender.prepare(theirs, message)
-            own.round = round + 1
-            message.est_voltage = message.voltage = _VOLTAGE + part * voltage
-            message.est_share = message.share = _SHARE + part * share
-            message.reference = message.voltage + sender.site.make.droop * message.share
-            liar.note_previous(liar.adopt(message, own.round, True))
-            if judge.judge(own, liar) is not None and round >= lead_in:
-                return False
-        return True
+    def _trial(self, attack: Attack, lie: Lie, start: int) -> "_Trial":
+        """New detectors that have heard the truth up to this round."""
+        judges = [detector(attack.new_policy()) for detector in self._detectors]
+        able = [one for one in judges if one.site.neighbors and type(one).judge is not Policy.judge]
+        trial, lead_in = _Trial([_Link(attack, one) for one in able], lie, start), start - _LEAD_IN
+        for round in [*range(min(lead_in, self._played)), *range(lead_in, start)] if able else []:
+            trial.round = round
+            trial.objects(0.0)
+        return trial
+
+
+@final
+class _Trial:
+    """One lie, told to each kind of detector. False readings do not creep in, but jump."""
+
+    def __init__(self, links: "list[_Link]", lie: Lie, start: int) -> None:
+        self.links, self._lie, self._start = links, lie, start
+        self.round, self.size = start, 1.0
+
+    def crept(self) -> float:
+        return 1.0 - (1.0 - min((self.round - self._start) / _CREEP, 1.0)) ** 2
+
+    def passes(self, size: float) -> bool:
+        self.size = size
+        return not (self.links and any(self.objects(self.crept()) for _ in range(_LONG)))
+
+    def objects(self, part: float) -> bool:
+        """Play a round with this part of the lie."""
+        estimates, readings, lie = part * self.size, self.size if part else 0.0, self._lie
+        told = estimates * lie[0], estimates * lie[1], readings * lie[2], readings * lie[3]
+        objections = [link.objects(self.round, told) for link in self.links]
+        self.round += 1
+        return any(objections)
+
+    def retreat(self) -> None:
+        self.size *= _RETREAT
+        for link in self.links:
+            link.judge.note_reinstatement(link.own, link.liar)
+
+
+@final
+class _Link:
+    """A detector, and the one neighbor that it judges. The others are heard, and at rest."""
+
+    def __init__(self, attack: Attack, judge: Policy) -> None:
+        self._scores: list[tuple[int, str, float]] = []
+        self.judge, self.own = judge, Own(judge.site, self._scores)
+        self.liar = self.own.neighbors[0]
+        self._sender = attack.new_policy(self.liar.index)
+        self._theirs = Own(self._sender.site, self._scores)
+
+    def objects(self, round: int, lie: Lie) -> bool:
+        judge, own, liar, sender = self.judge, self.own, self.liar, self._sender
+        mine, message = _at_rest(judge, own, round + 1), _at_rest(sender, self._theirs, round)
+        sender.prepare(self._theirs, message)
+        message.est_voltage, message.est_share = _VOLTAGE + lie[0], _SHARE + lie[1]
+        message.voltage, message.share = _VOLTAGE + lie[2], _SHARE + lie[3]
+        message.reference = message.voltage + sender.site.make.droop * message.share
+        liar.note_previous(liar.adopt(message, own.round, True))
+        truth = _at_rest(sender, self._theirs, round)
+        truth.est_voltage, truth.est_share = _VOLTAGE, _SHARE
+        for other in own.neighbors[1:]:
+            other.note_previous(other.adopt(truth, own.round, True))
+        judge.prepare(own, mine)  # this asks a program
+        liar.note_doubt(judge.judge(own, liar), own.round)
+        self._scores.clear()
+        return liar.doubt is not None
 
 
 def _at_rest(policy: Policy, own: Own, round: int) -> Message:

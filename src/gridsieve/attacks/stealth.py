@@ -7,7 +7,7 @@ from msgspec import structs
 
 from gridsieve.attacks.attack import Pair, Variants
 from gridsieve.attacks.byzantine import Byzantine
-from gridsieve.attacks.dry_run import Trials
+from gridsieve.attacks.dry_run import Lie, Trials, same
 from gridsieve.attacks.options import Strategy, Tactic
 from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING, Message
@@ -77,7 +77,7 @@ class Stealth(Byzantine):
         controller: Controller,
         trials: Trials | None = None,
     ) -> None:
-        self._trials = Trials([event], scenario.rounds, True) if trials is None else trials
+        self._trials = trials or Trials([event], scenario.rounds, True, [same])
         super().__init__(scenario, island, event, controller)
 
     def start(self) -> None:
@@ -96,13 +96,20 @@ class Stealth(Byzantine):
         ]
 
     def find_limits(self) -> None:
-        lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
+        voltage, share = self.voltage_sign * _GROSS_VOLTAGE, self.share_sign * _GROSS_SHARE
+        lies: list[Lie] = [(voltage, 0.0, 0.0, 0.0), (0.0, share, 0.0, 0.0)]
         # A patient detector lets one jump pass, so a short burst can go beyond its tolerance.
-        self.patient = all(self._trials.forgives(self, *lie) for lie in lies)
+        self.patient = all(self._trials.forgives(self, lie) for lie in lies)
         margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
-        self.voltage_lie = margin * self._trials.reach(self, *lies[0]) * lies[0][0]
-        self.share_lie = margin * self._trials.reach(self, *lies[1]) * lies[1][1]
+        lies += [(0.0, 0.0, voltage, 0.0), (0.0, 0.0, 0.0, share)]
+        parts = [self._trials.reach(self, lie) for lie in lies]
+        read = [1.0 if part == 1.0 else _WARY_MARGIN * part for part in parts[2:]]
+        self.voltage_lie, self.share_lie = margin * parts[0] * voltage, margin * parts[1] * share
+        self.lie: Lie = self.voltage_lie, self.share_lie, read[0] * voltage, read[1] * share
+        self.size = self._trials.scout(self, self.lie)
         self.bursts = self.timing == "ambush" and margin == _MARGIN
+        burst = _BURST * self.voltage_lie, _BURST * self.share_lie, 0.0, 0.0
+        self.bursts = self.bursts and self._trials.forgives(self, burst, _BURST_ROUNDS)
 
     def choose_strategy(self) -> Strategy:
         grid, me, readings = self.site.grid, self.site.index, self.variant("readings")
@@ -129,6 +136,7 @@ class Stealth(Byzantine):
             self.disturbed_at = self.round
         self.share = truth.share
         self.learn_errors()
+        self.size = self._trials.scout(self, self.lie)
 
     def learn_errors(self) -> None:
         """By how much Ohm's law misses on each line: its far end will see the same miss."""
@@ -144,7 +152,7 @@ class Stealth(Byzantine):
 
     def unseen_voltage(self, sign: int) -> float:
         """The size of the greatest lie that leaves each witness room for its own noise."""
-        grid, sensors, most = self.site.grid, self.controller.sensors, _GROSS_VOLTAGE
+        grid, sensors, most = self.site.grid, self.controller.sensors, self.size * abs(self.lie[2])
         for line in self.lines:
             mine, theirs = self.site.make.accuracy, grid.make(line.feeder.far).accuracy
             current = sensors.lines[line.place]
@@ -171,7 +179,7 @@ class Stealth(Byzantine):
         return structs.replace(
             self.strategy.first,
             voltage=lying * self.voltage_sign * unseen,
-            share=lying * self.share_sign * _GROSS_SHARE,
+            share=lying * self.size * self.lie[3],
             far_voltage=lying * self.voltage_sign * _GROSS_VOLTAGE,
         )
 
@@ -179,8 +187,8 @@ class Stealth(Byzantine):
         """From the truth to the full lie, which is measured from the receiver's estimates."""
         truth, theirs, level = self.truth, self.heard(slot) or self.truth, self.level
         burst = _BURST if self.bursts and self.round - self.disturbed_at < _BURST_ROUNDS else 1.0
-        voltage = theirs.est_voltage + burst * self.voltage_lie - truth.est_voltage
-        share = theirs.est_share + burst * self.share_lie - truth.est_share
+        voltage = theirs.est_voltage + burst * self.size * self.voltage_lie - truth.est_voltage
+        share = theirs.est_share + burst * self.size * self.share_lie - truth.est_share
         return truth.est_voltage + level * voltage, truth.est_share + level * share
 
     def passes(self, reading: Reading) -> bool:
