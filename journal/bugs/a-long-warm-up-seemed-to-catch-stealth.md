@@ -21,6 +21,6 @@ A very long warm-up, a limit that is narrowest in the middle, and a program that
 
 I wanted the scout to replace the two trials at the ends, and the 6,000 rounds. I did not build that: a detector that never forgets would talk the lie down to nothing, and sizing it anew means a replay within one live round.
 
-In 21 runs (seven detectors, three timings), the liar was marked in 8 before, and in COUNT after. The tests are in `test_attacks_and_plug_ins.py`, and `test_stealth_stays_within_what_the_program_accepts`.
+In 21 runs (seven detectors, three timings), the liar was marked in 8 before, and in 6 after. The tests are in `test_attacks_and_plug_ins.py`, and `test_stealth_stays_within_what_the_program_accepts`.
 
 **Still open.** The imagined grid does not answer the lie. Where a detector lets a large voltage lie pass, the real grid runs away, and that can give the liar away: `test_stealth_knows_what_its_lie_does_to_the_grid`. After an injection or a restart, the scout has also counted fewer calls than the real detectors.

@@ -9,3 +9,5 @@ A model that tested [an earlier fix](too-many-files-were-loaded-by-each-controll
 **Test.** `test_live_controllers_share_one_load_of_a_file_where_they_can_or_must[flock]` hung.
 
 **Cost.** The controllers of such a file lack its threads and share its open files, as in 0.4.0. A second load that waits for something else, such as a port, still waits.
+
+A later model found that the check also saw the lock of a file that had been shared before, and so took another island's threads away. Only new locks count now. The test is `test_one_files_lock_does_not_take_another_files_threads`.

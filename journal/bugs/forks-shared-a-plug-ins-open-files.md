@@ -10,5 +10,7 @@ Found by a model that tested 8f5c3ec1. `np.load` at the top of a policy's file g
 
 **Cost.** A live run loads a policy's file once more. Loading every file in every controller would be simpler, but would give each a copy of a model that they can share.
 
-**Open:** a model that tested this fix found its cost. A restart's process is forked only 1 to 2 s ahead, so in strict time such a file that loads for longer misses rounds, and the run is inconclusive.
-Forking earlier by the load time would not help a restart early in the run, or two in quick succession. The xfail is `test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load`.
+A model that tested this fix found its cost. A restart's process was forked only 1 to 2 s ahead, so in strict time a file that loads for longer missed rounds, and the run was inconclusive.
+Such a controller now has its next process from before round 0, and another from each restart on. That doubles its memory until its last restart. The test is `test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load`.
+
+**Open:** a restart that follows the last one, or its own injection, by less than the time to load. The xfail is that test's second case.

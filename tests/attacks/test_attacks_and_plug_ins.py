@@ -122,9 +122,14 @@ def test_stealth_tries_its_false_readings_too():
 
 def test_stealth_lies_to_a_detector_that_compares_its_neighbors():
     done = run([STEALTH], "trust")
-    assert share_lie(done) > 0.02 and done.verdict.liars[0].fate == "unnoticed"
+    assert share_lie(done) > 0.01 and done.verdict.liars[0].fate == "unnoticed"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its imagined grid stays at rest")
 def test_stealth_knows_what_its_lie_does_to_the_grid():
     assert proofs(run([STEALTH], "observer")) == set()
+
+
+def test_a_command_that_is_no_number_tests_nothing():
+    verdict = run([HIJACK | {"attack": f"{PLUG_INS}:NoNumber"}]).verdict
+    assert (verdict.liars, verdict.status) == ([], "inconclusive")

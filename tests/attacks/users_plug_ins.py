@@ -97,3 +97,8 @@ class Ammeter(Average):
         sent = neighbor.message
         miss = sent.voltage + self.site.grid.droop * sent.share - sent.setpoint_before
         return Finding(HIJACKED, "off its droop line") if abs(miss) > 0.02 else None
+
+
+class NoNumber(Attack):
+    def command(self):
+        return float("nan")

@@ -17,6 +17,8 @@ from gridsieve.engine.node.kit import Kit
 ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine", "--rounds", 120
 CRASH = "--set", 'event=[{at=30,until=60,do="crash",nodes=["isle/1"]}]'
+TWICE = "--set", CRASH[1].replace("[{", '[{at=5,until=15,do="crash",nodes=["isle/1"]},{')
+TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only one spare")
 POLICY = """
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -98,6 +100,16 @@ def test_live_controllers_share_one_load_of_a_file_where_they_can_or_must(shell,
     assert len(set((shell.folder / "loaders").read_text().split())) == 1
 
 
+@pytest.mark.serial
+def test_one_files_lock_does_not_take_another_files_threads(shell):
+    write(shell, "import fcntl; LOCK = open('lock', 'a+'); fcntl.flock(LOCK, fcntl.LOCK_EX)")
+    (shell.folder / "mine.py").rename(shell.folder / "locks.py")
+    write(shell, *HOLDINGS["thread"])
+    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
+    (shell.folder / "two.toml").write_text(island.format("locks") + island.format("mine"))
+    shell("run", "two.toml", "--out", "o", "--no-report", "--rounds", 40)
+
+
 def first_draws(shell, top: str) -> set[str]:
     """What the first node draws from ``random`` at its start, in a sweep of three runs."""
     draw = "site.index or print(random.random(), file=open('draws', 'a'), flush=True)"
@@ -106,7 +118,6 @@ def first_draws(shell, top: str) -> set[str]:
     return set((shell.folder / "draws").read_text().split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fork seeds random anew")
 def test_each_run_of_a_sweep_has_the_seed_that_the_file_gave_to_random(shell):
     assert first_draws(shell, "random.seed(1)") == {str(Random(1).random())}
 
@@ -152,13 +163,18 @@ def test_the_reference_that_a_detector_gets_does_not_follow_a_broken_sensor(shel
     assert {*marks.query("verdict == 'faulty'").subject} == {"isle/2"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only named files are watched")
 def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself(shell):
     write(shell, start="open('limits.txt').close()")
     words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
     for limit, status in ("1", 0), ("2", 2):
         (shell.folder / "limits.txt").write_text(limit)
         shell(*words, expect=status)
+
+
+def test_what_it_writes_and_reads_back_is_no_such_data(shell):
+    write(shell, start="print(1, file=open('log', 'a'), flush=True); open('log').read()")
+    for seeds in 2, 3:
+        shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", seeds, "--no-figures")
 
 
 class Snoop(Attack):
@@ -178,9 +194,9 @@ def test_an_attack_cannot_reach_another_nodes_key(shell):
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its spare is forked too late")
-def test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load(shell):
+@pytest.mark.parametrize("crashes", [CRASH, pytest.param(TWICE, marks=TOO_SOON)])
+def test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load(shell, crashes):
     write(shell, top="import time; DATA = open(__file__); time.sleep(3)")
-    shell(*RUN, *CRASH, "--slowdown", 1)
+    shell(*RUN, *crashes, "--slowdown", 1)
     rounds = gridsieve.open_run(shell.folder / "o").frame("rounds")
     assert len(rounds.query("node == 'isle/1' and round >= 60"))

@@ -132,7 +132,6 @@ def test_the_data_set_has_no_needless_nulls(tmp_path):
     assert pd.read_parquet(tmp_path / "readings.parquet").current_pu.notna().all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digits give the label away")
 def test_an_intercepted_value_is_rounded_like_any_other(tmp_path):
     changes = {"event.1.channel": "link", "event.1.at": 40}
     done = run(gridsieve.load("four-bus", rounds=80, overrides=changes))

@@ -4,13 +4,26 @@ A policy that screens authenticates its links, so the old tag stays on the datag
 fits it. Any other policy has open links, as in the literature: its tag is a mere checksum.
 """
 
+from math import isfinite, remainder
+
 from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING
 from gridsieve.control.wire.frame import Malformed
 from gridsieve.control.wire.packet import decode_packet, encode_packet
 from gridsieve.control.wire.seal import TAG_BYTES, seal, unseal
+from gridsieve.records.raw import VALUE_STEP
 from gridsieve.scenario.model import Event
 from gridsieve.scenario.waveform import Waveform
+
+
+def added(wave: Waveform, round: int, size: float | None, true: float) -> float:
+    """In whole steps of the records, or a changed value's digits would give it away in a table."""
+    error = wave.error(round, size, _stepped(true))
+    return _stepped(error) or error
+
+
+def _stepped(value: float) -> float:
+    return value - remainder(value, VALUE_STEP) if isfinite(value) else value
 
 
 class Interception:
@@ -54,11 +67,11 @@ class Interception:
             packet = decode_packet(datagram[:-TAG_BYTES], controller.site.grid)
         except Malformed:
             return datagram
-        message, error = packet.message, Waveform(event, self._round_ms).error
+        message, wave = packet.message, Waveform(event, self._round_ms)
         if message.flags & JOINING:
             return datagram
-        message.est_voltage += error(round, event.voltage, message.est_voltage)
-        message.est_share += error(round, event.share, message.est_share)
+        message.est_voltage += added(wave, round, event.voltage, message.est_voltage)
+        message.est_share += added(wave, round, event.share, message.est_share)
         body, key = encode_packet(packet), controller.keyring.links[slot]
         if controller.policy.screens() or unseal(key, datagram) is None:
             return body + datagram[-TAG_BYTES:]

@@ -7,6 +7,7 @@ interpreters, so it has only what is on disk. No file ever runs in the caller's 
 import gc
 import hashlib
 import os
+import random
 import re
 import stat
 import sys
@@ -14,7 +15,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import imports
@@ -69,7 +70,7 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
     for file in untried:
         with Helper(be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
-                keeps &= helper.call(_survives_a_fork, named[file], timeout_s=START_S)
+                keeps &= helper.call(_serves_many_runs, named[file], timeout_s=START_S)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
                 _reached[Path(file)] = found
@@ -83,29 +84,29 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
         _Process.has_loaded = keeps
 
 
-def share(spec: str) -> None:
-    """Load a file for all later forks of this process, unless each must load it for itself.
+def share(spec: str) -> bool:
+    """Load a file for all later forks of this process. False if each must load it for itself.
 
     Each cannot, if it takes something that only one process can have, such as a port or a lock.
     """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(be_silent) as helper:
-            is_shared = (
-                helper.call(_survives_a_fork, spec)
-                or helper.call(_holds_a_lock)
-                or not _loads_again(spec)
-            )
-        if is_shared:
-            load(spec, object)
+            inherited = helper.call(_locked)
+            is_shared = helper.call(_survives_a_fork, spec) or helper.call(_locked) - inherited
+            if not is_shared and _loads_again(spec):
+                return False
+        load(spec, object)
+    return True
 
 
-def _holds_a_lock() -> bool:
-    """An exclusive one on a file, for which a second load may wait without end."""
+def _locked() -> set[Path]:
+    """The descriptors with an exclusive lock, for which a second load may wait without end."""
+    found = set()
     for entry in Path("/proc/self/fdinfo").iterdir():
         with suppress(OSError):  # it has just been closed
             if re.search(rb"\nlock:.* WRITE ", entry.read_bytes()):
-                return True
-    return False
+                found.add(entry)
+    return found
 
 
 def _loads_again(spec: str) -> bool:
@@ -128,6 +129,18 @@ def _survives_a_fork(spec: str) -> bool:
     load(spec, object)
     gc.collect()
     return _held() <= before
+
+
+def _serves_many_runs(spec: str) -> bool:
+    """Load it, in a process that then ends. A fork would also lose a seed that it gives."""
+    seed, calls = random.seed, []
+
+    def noted(*given: Any, **named: Any) -> None:
+        calls.append(given)
+        seed(*given, **named)
+
+    random.seed = noted
+    return _survives_a_fork(spec) and not calls
 
 
 def _held() -> set[Path]:

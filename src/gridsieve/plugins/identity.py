@@ -6,14 +6,16 @@ import stat
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from glob import glob
+from pathlib import Path
 
+from gridsieve.plugins import opens
 from gridsieve.plugins.loading import files, specs
 from gridsieve.scenario.model import Scenario
 
 
 def named_files(scenario: Scenario) -> dict[str, str]:
     """A digest for each word of a command or an option that names a file, for a run's mark."""
-    copies = {word: file_digests(paths).values() for word, paths in _named_paths(scenario).items()}
+    copies = {word: file_digests(paths).values() for word, paths in named_paths(scenario).items()}
     return {word: " ".join(dict.fromkeys(found)) for word, found in copies.items() if found}
 
 
@@ -21,7 +23,7 @@ class Writes:
     """Tells the named files that are output from those that are data. Make it before the start."""
 
     def __init__(self, scenario: Scenario) -> None:
-        self._paths = _named_paths(scenario)
+        self._paths = named_paths(scenario)
         self._before = {word: _versions(paths) for word, paths in self._paths.items()}
 
     def found(self, processes: Iterable[int]) -> set[str]:
@@ -37,6 +39,22 @@ class Writes:
         return {word for word, paths in self._paths.items() if _versions(paths) != untouched[word]}
 
 
+def note_outputs(named: Mapping[str, list[str]], notes: Path) -> None:
+    """From now on, add a line with each word whose file this process or a fork opens for output."""
+    words = {os.path.realpath(path): word for word, paths in named.items() for path in paths}
+
+    def see(path: str, is_output: bool) -> None:
+        if is_output and (word := words.pop(os.path.realpath(path), None)):
+            with notes.open("ab", 0) as file:
+                file.write(os.fsencode(f"{word}\n"))
+
+    opens.watch(see if words else None)
+
+
+def noted_outputs(notes: Path) -> list[str]:
+    return os.fsdecode(notes.read_bytes()).split("\n") if notes.is_file() else []
+
+
 def _versions(paths: Iterable[str]) -> set[tuple[int, ...]]:
     found: set[tuple[int, ...]] = set()
     for path in paths:
@@ -46,7 +64,7 @@ def _versions(paths: Iterable[str]) -> set[tuple[int, ...]]:
     return found
 
 
-def _named_paths(scenario: Scenario) -> dict[str, list[str]]:
+def named_paths(scenario: Scenario) -> dict[str, list[str]]:
     found = {word: [word] for word in _program_paths(scenario)}
     if places := _places(scenario):
         for word in _option_words(scenario):

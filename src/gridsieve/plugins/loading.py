@@ -21,7 +21,7 @@ from gridsieve.scenario.plants import FMU_SUFFIX
 
 T = TypeVar("T")
 
-_MODULE = "gridsieve_plugin"
+MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
 
 POLICIES: dict[str, type[Policy]] = {
@@ -43,7 +43,7 @@ def policy(scenario: Scenario) -> type[Policy]:
 
 def detects(kind: type[Policy]) -> bool:
     """Whether it has a ``judge`` of the user's."""
-    return all(kind.judge is not ours.judge for ours in (Policy, *POLICIES.values()))
+    return all(kind.judge is not ours.judge for ours in POLICIES.values())
 
 
 def specs(scenario: Scenario) -> list[str]:
@@ -111,7 +111,7 @@ def _unit(spec: str, file: Path) -> type:
 @cache
 def _run(path: Path) -> dict[str, Any]:
     """Runs a file once in a process, as a module in which annotations can be looked up."""
-    module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
+    module = ModuleType(f"{MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
     exec(compile(path.read_bytes(), path, "exec"), vars(module))

@@ -31,6 +31,8 @@ if TYPE_CHECKING:
 
 FOLDER: Final = "records"
 LOG_NAMES: Final = "[0-9]*-[0-9]*-" + "[0-9a-f]" * 8 + ".log"
+OUTPUTS: Final = "outputs"  # which of the files that the scenario names the run has written
+VALUE_STEP: Final = 2.0**-18  # per unit
 
 # In bytes: 4 round + 1; 1 each heard, version, the sample's age and status; 8 delivered; and 8 each
 # est_voltage, est_share, asked_share, setpoint, committed, sent_voltage, sent_share and late_ms.

@@ -9,12 +9,12 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from gridsieve.records.raw import plant_size
+from gridsieve.records.raw import VALUE_STEP, plant_size
 from gridsieve.scenario.model import Scenario
 
 Floats = NDArray[np.float64]
 
-STEP: Final = 2.0**-18  # per unit
+STEP: Final = VALUE_STEP
 LATE_STEP_MS: Final = 2.0**-5
 _MARKS_PER_UNIT: Final = 1000.0
 _OK: Final = 0  # a row's status

@@ -79,9 +79,10 @@ LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks li
     [
         ('open("log.txt", "a")', None),
         ('open("log.txt", "w").close()', "empty"),
-        pytest.param("None", None, marks=LATE),
+        ("None", None),
+        pytest.param("None", "empty", marks=LATE),
     ],
-    ids=["held", "emptied", "late"],
+    ids=["held", "emptied", "late", "late and no disk"],
 )
 def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 
+from gridsieve.attacks.interception import added
 from gridsieve.judge.case import Case
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
@@ -68,12 +69,12 @@ def _intercept(chunk: Chunk, values: list[Array]) -> Array:
     case, graph = chunk.setting.case, chunk.setting.graph
     intercepted = np.zeros(values[0].shape, bool)
     for hit in (hit for hit in case.hits if hit.event.do == "intercept"):
-        event, error = hit.event, Waveform(hit.event, case.settings.round_ms).error
+        event, wave = hit.event, Waveform(hit.event, case.settings.round_ms)
         for receiver in (to for sender, to in event.links if sender == hit.node):
             edge = graph.edge[graph.index[hit.node], graph.index[receiver]]
             for round in range(max(hit.start, chunk.start), min(hit.until, chunk.stop)):
                 cell = round - chunk.start, edge
                 intercepted[cell] = True
                 for column, size in zip(values, (event.voltage, event.share), strict=True):
-                    column[cell] += error(round, size, float(column[cell]))
+                    column[cell] += added(wave, round, size, float(column[cell]))
     return intercepted

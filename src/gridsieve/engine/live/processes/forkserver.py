@@ -87,6 +87,10 @@ class ForkServer:
         self._lingering: set[int] = set()  # the ids of the killed that have held up a start
         self._looked = 0.0  # when it last looked into the controllers that lag
         self._started = False
+        # Time does not wait for these to load a file, so each has its next spare at all times.
+        self._slow = {
+            at for at, one in self._controllers.items() if plan.reloads and one.customized
+        }
         self._spent_s = 0.0  # by the reaped, less what everybody had spent before the start
         self._woken, alarm = os.pipe2(os.O_NONBLOCK)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -96,6 +100,8 @@ class ForkServer:
         plan, clock = self._plan, self._clock
         for worker in self._children:
             self._pids[worker] = self._fork(worker, None, plan.shared.start_gate)
+        for worker in self._slow:
+            self._provide(worker)
         while not (gates := self._wait([plan.shared.start_gate, plan.end_gate], LOOK_S)):
             self._reap()
         if plan.end_gate in gates:
@@ -105,6 +111,9 @@ class ForkServer:
         for worker, pid in self._pids.items():
             self._pages.set(worker, PID, float(pid))
         self._agenda.take_up()
+        for worker, spare in self._spares.items():
+            if spare.round <= clock.first:  # its host has rejoined since
+                self._discard_spare(worker)
         unawaited = {
             at: (one.name, one.phase)
             for at, one in self._controllers.items()
@@ -183,11 +192,13 @@ class ForkServer:
         if agenda.unprovided and wait_s > FORK_S:
             wait_s = min(wait_s, agenda.fork_due(*agenda.unprovided[0]) - time.monotonic())
             if wait_s <= 0.0:
-                worker, _ = agenda.unprovided.popleft()
-                has_room = not (worker in self._pids and self._children[worker].is_cramped)
-                if has_room and worker not in self._spares and (step := agenda.next_start(worker)):
-                    self._spares[worker] = self._spare(worker, step)
+                self._provide(agenda.unprovided.popleft()[0])
         return wait_s
+
+    def _provide(self, worker: int) -> None:
+        has_room = not (worker in self._pids and self._children[worker].is_cramped)
+        if has_room and worker not in self._spares and (step := self._agenda.next_start(worker)):
+            self._spares[worker] = self._spare(worker, step)
 
     def _round(self, worker: int) -> int:
         """The latest one that is due for it."""
@@ -285,6 +296,8 @@ class ForkServer:
         self._pages.set(worker, OPENING, float(spare.pid))
         os.eventfd_write(spare.gate, 1)
         os.close(spare.gate)
+        if worker in self._slow:
+            self._agenda.unprovided.appendleft((worker, step))
         return True
 
     def _reap(self) -> None:

@@ -10,12 +10,15 @@ import pickle
 import signal
 import sys
 from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
 
 from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks, kernel
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
+from gridsieve.plugins.identity import note_outputs
+from gridsieve.records.raw import FOLDER, OUTPUTS
 from gridsieve.system import processes, threads
 from gridsieve.system.children import die_with
 
@@ -48,9 +51,11 @@ def _start(launcher: int, planned: int) -> None:
     with open(planned, "rb") as file:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path
+    note_outputs(plan.named, Path(plan.shared.folder, FOLDER, OUTPUTS))
     for scenario in plan.scenarios:
         with suppress(Exception):  # each worker reports its own failure
-            plugins.share(scenario.control.policy)
+            if not plugins.share(scenario.control.policy):
+                plan = plan._replace(reloads=not plan.waits)
     kept = sorted(kernel.open_descriptors() - {*plan.descriptors()})
     plan.key_tables.lend()
     footprint.gather_code()

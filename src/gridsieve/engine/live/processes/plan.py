@@ -1,5 +1,6 @@
 """What the launcher hands to a host's fork servers."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from gridsieve.engine.live.processes.keytables import KeyTables
@@ -39,6 +40,9 @@ class Plan(NamedTuple):
     configs: int
     key_tables: KeyTables
     wait_s: float = 0.0  # for an FMU to terminate
+    named: Mapping[str, list[str]] = {}  # the paths of each word that a rejoin compares
+    waits: bool = True  # else time is strict
+    reloads: bool = False  # it is, and controllers load a policy's file for themselves
 
     def descriptors(self) -> list[int]:
         own = [self.end_gate, self.configs, self.key_tables.descriptor]
