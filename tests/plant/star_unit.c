@@ -1,5 +1,6 @@
 /* An FMI 2 unit whose whole state is global. Each of its three converters feeds only its own bus.
- * It writes its calls to the file that TRACE names, and may enter the folder that ENTER names. */
+ * It writes its calls to the file that TRACE names, and may enter the folder that ENTER names.
+ * It writes each new load to any file that LOADS names. It aborts where it is to fail with 6. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -25,6 +26,14 @@ void *fmi2Instantiate(char *name, int kind, char *guid, char *folder, void **cal
 }
 
 int fmi2DoStep(void *unit, double now, double length, int forget) {
+    static double load;
+    if (getenv("LOADS") && load != reals[LOAD]) {
+        FILE *file = fopen(getenv("LOADS"), "a");
+        fprintf(file, "load %.0f in %.0f\n", load = reals[LOAD], now / length);
+        fclose(file);
+    }
+    if (integers[FAILS_WITH] == 6)
+        logger(NULL, "star", 3, "own", "valve %d is stuck", 7), abort();
     for (int bus = 0; bus < 3; bus++) {
         reals[CURRENT + bus] = reals[LOAD + bus] * reals[WATTS] / 400;
         reals[VOLTAGE + bus] = reals[SETPOINT + bus] - 0.4 * reals[CURRENT + bus];

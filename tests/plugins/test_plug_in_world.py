@@ -130,6 +130,15 @@ def test_a_draw_at_the_top_of_a_file_does_not_make_the_runs_of_a_sweep_alike(she
     assert len(first_draws(shell, "random.random()")) >= 3
 
 
+@pytest.mark.parametrize("made", ["np.random", "np.random.default_rng()", "random.Random()"])
+def test_nor_does_any_other_generator_that_has_no_seed(shell, made):
+    assert len(first_draws(shell, f"import numpy as np; random = {made}")) >= 3
+
+
+def test_numpy_keeps_a_seed_that_the_file_gave_it(shell):
+    assert len(first_draws(shell, "from numpy import random; random.seed(1)")) == 1
+
+
 def test_a_plug_in_that_changes_its_folder_does_not_move_the_run(shell):
     (shell.folder / "away").mkdir()
     write(shell, start=f"os.chdir({str(shell.folder / 'away')!r})")

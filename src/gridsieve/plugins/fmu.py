@@ -102,7 +102,7 @@ class _Instance:
 
     def _log(self, _: object, name: bytes, status: int, category: bytes, text: bytes) -> None:
         self.messages.append((text or b"").decode(errors="replace").rstrip())
-        if status == fmi2Warning:
+        if status >= fmi2Warning:  # at once, as the unit may abort next
             print(self.messages[-1], file=sys.stderr)
 
     def step(self, inputs: Inputs) -> Outputs:

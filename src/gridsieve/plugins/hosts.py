@@ -132,7 +132,7 @@ def _survives_a_fork(spec: str) -> bool:
 
 
 def _serves_many_runs(spec: str) -> bool:
-    """Load it, in a process that then ends. A fork would also lose a seed that it gives."""
+    """Load it, in a process that then ends. Forks would lose a seed, or repeat a generator."""
     seed, calls = random.seed, []
 
     def noted(*given: Any, **named: Any) -> None:
@@ -140,7 +140,10 @@ def _serves_many_runs(spec: str) -> bool:
         seed(*given, **named)
 
     random.seed = noted
-    return _survives_a_fork(spec) and not calls
+    survives = _survives_a_fork(spec)
+    names = getattr(sys.modules.get(load(spec, object).__module__), "__dict__", {})
+    has_generator = any(hasattr(type(one), "shuffle") for one in names.values())
+    return survives and not (calls or has_generator)
 
 
 def _held() -> set[Path]:

@@ -54,6 +54,7 @@ class Fork:
     def __init__(self, function: Callable[[], object]) -> None:
         def run() -> None:
             multiprocessing.current_process().daemon = False  # so that it may have children
+            reseed_numpy()
             function()
 
         self._process = _Daemon(target=run, daemon=True)
@@ -200,6 +201,12 @@ def _holding(signals: Sequence[int]) -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, before)
+
+
+def reseed_numpy() -> None:
+    """Do in a fork what Python does for ``random``, unless somebody has chosen the seed."""
+    if (numpy := sys.modules.get("numpy.random")) and (bits := numpy.get_bit_generator()).seed_seq:
+        bits.state = type(bits)().state  # whereas `seed` would take the `seed_seq` away
 
 
 def die_with(parent: int) -> None:

@@ -16,7 +16,7 @@ from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.records.observations import Failed
-from gridsieve.system.children import die_with
+from gridsieve.system.children import die_with, reseed_numpy
 
 # Imported before the forks, so that the workers share their code.
 _Config = ControllerConfig | PlantConfig | MonitorConfig
@@ -29,6 +29,7 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
     child = plan.children[birth.worker]
     try:
         die_with(parent)
+        reseed_numpy()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if birth.worker < len(plan.holds):
