@@ -7,12 +7,15 @@ from random import Random
 
 import pytest
 from machine_share import free_port
+from msgspec.structs import replace
 
 import gridsieve
 from gridsieve.attacks import Attack
 from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import FAULTY, Finding
 from gridsieve.engine.node.kit import Kit
+from gridsieve.gathering.sources import mark_of
+from gridsieve.records.mark import difference
 
 ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine", "--rounds", 120
@@ -178,6 +181,39 @@ def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself
     for limit, status in ("1", 0), ("2", 2):
         (shell.folder / "limits.txt").write_text(limit)
         shell(*words, expect=status)
+
+
+def marks_before_and_after_an_edit(shell, file, *options):
+    marks = []
+    for out in "12":
+        (shell.folder / file).write_text(f"X = {out}")
+        shell(*RUN, "--engine", "virtual", "--rounds", 5, "--out", out, *options)
+        marks.append(replace(mark_of(shell.folder / out), run=""))
+    return marks
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "sys.path.insert(0, '.'); gains = importlib.import_module('gains')",
+        "gains = util.module_from_spec(util.spec_from_file_location('gains', 'gains.py'))",
+    ],
+    ids=["name", "path"],
+)
+def test_the_mark_has_a_module_that_no_import_statement_names(shell, how):
+    write(shell, f"import importlib, sys; from importlib import util; {how}")
+    assert difference(*marks_before_and_after_an_edit(shell, "gains.py"))
+
+
+A_FOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be for output")
+
+
+@pytest.mark.parametrize("named", ['{"model/gains"=1}', pytest.param('"model"', marks=A_FOLDER)])
+def test_the_mark_has_data_that_is_named_by_a_key_or_by_its_folder(shell, named):
+    write(shell, start="open('model/gains').close()")
+    (shell.folder / "model").mkdir()
+    options = "--set", f"control.options={{model={named}}}"
+    assert difference(*marks_before_and_after_an_edit(shell, "model/gains", *options))
 
 
 def test_what_it_writes_and_reads_back_is_no_such_data(shell):

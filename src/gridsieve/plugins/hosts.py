@@ -15,6 +15,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import ModuleType
 from typing import Any, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
@@ -73,7 +74,7 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
                 keeps &= helper.call(_serves_many_runs, named[file], timeout_s=START_S)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
-                _reached[Path(file)] = found
+                _reached[Path(file)] = helper.call(_modules_in, named[file], found)
                 if file == untried[-1]:
                     helper.call(check, scenario, timeout_s=START_S)
             except Ended as ended:
@@ -141,9 +142,19 @@ def _serves_many_runs(spec: str) -> bool:
 
     random.seed = noted
     survives = _survives_a_fork(spec)
-    names = getattr(sys.modules.get(load(spec, object).__module__), "__dict__", {})
-    has_generator = any(hasattr(type(one), "shuffle") for one in names.values())
-    return survives and not (calls or has_generator)
+    return survives and not (calls or any(hasattr(type(one), "shuffle") for one in _globals(spec)))
+
+
+def _modules_in(spec: str, stated: dict[str, Path]) -> dict[str, Path]:
+    """Those and the local modules that a loaded file has got without an import statement."""
+    modules = [vars(one) for one in _globals(spec) if type(one) is ModuleType]
+    found = {one["__name__"]: one.get("__file__") for one in modules}
+    local = (name for name in found if name not in stated and imports.is_local(name, found[name]))
+    return stated | {name: Path(str(found[name])).absolute() for name in local}
+
+
+def _globals(spec: str) -> list[object]:
+    return list(getattr(sys.modules.get(load(spec, object).__module__), "__dict__", {}).values())
 
 
 def _held() -> set[Path]:

@@ -102,8 +102,10 @@ def _option_words(scenario: Scenario) -> list[str]:
 def words_in(value: object) -> Iterator[str]:
     if isinstance(value, str):
         yield value
-    elif isinstance(value, Mapping | list | tuple):
-        for item in value.values() if isinstance(value, Mapping) else value:
+    elif isinstance(value, Mapping):  # a key without these signs is just an option's name
+        yield from words_in([*(key for key in value if {".", "/"} & {*str(key)}), *value.values()])
+    elif isinstance(value, list | tuple):
+        for item in value:
             yield from words_in(item)
 
 

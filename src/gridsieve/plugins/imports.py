@@ -117,8 +117,8 @@ def witnessed(scratch: Path, has_files: bool) -> Iterator[dict[str, str]]:
             sys.meta_path.remove(witness)
         log.seek(0)
         notes = list(map(json.loads, log.read().splitlines()[::-1]))  # the first counts
-        outputs = {file for file, content in notes if not content}
-        found.update(one for one in notes if one[0] not in outputs)
+        outputs = {file for file, content in notes if not (content or file.endswith(".py"))}
+        found.update(one for one in notes if one[1] and one[0] not in outputs)
 
 
 def _parsed(file: Path) -> ast.Module:

@@ -1,0 +1,10 @@
+# Some of a plug-in's modules and data were not compared
+
+A model that tested the connectors edited a module that its policy loads with `importlib`, and a file that an option names as a key. Hosts with different versions gave one verdict, and a resumed sweep mixed them. Release 0.4.0 has it too.
+
+**Cause.** Modules were found only by import statements, and data only by an option's values.
+
+**Fix.** The trial load adds the local modules among the file's globals. A key counts as a word if it has a dot or a slash. The tests are `test_the_mark_has_a_module_that_no_import_statement_names` and the next.
+All of `sys.modules` would find more, but libraries put generated modules there, which differ between hosts.
+
+**Open:** hosts do not compare a folder that an option names. That is just as often for output, or is the working folder, so its digest would refuse sound runs. A sweep does watch what Python reads from it. The xfail is the second test's last case.
