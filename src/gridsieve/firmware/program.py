@@ -11,7 +11,6 @@ import subprocess
 import time
 import weakref
 from contextlib import suppress
-from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
@@ -25,7 +24,7 @@ from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
-from gridsieve.system import children
+from gridsieve.system import children, kernel
 
 PROTOCOL: Final = 1
 SCREENING_PROTOCOL: Final = 2
@@ -37,8 +36,6 @@ _SLICES: Final = 10
 _ROUND, _OWED, _NEIGHBORS, _PID = range(4)  # the cells of the memory that `Pipes` share
 _EXIT_S: Final = 1.0  # to end once its input or output is closed, as a core dump may take
 _LOOK_S: Final = 0.002
-_DEAD, _BUSY = b"Z", (b"R", b"D")  # states in /proc/PID/stat
-_STATUS_COLUMN: Final = 49  # there, after the name
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
 # It holds the program's input open unless it is sent a line, so that no crash looks like an end.
@@ -146,15 +143,14 @@ class Pipes:
         # One look can miss both a child that dies and the wrapper that this wakes.
         while time.monotonic() < deadline and (_is_busy(pid) or _is_busy(pid)):
             time.sleep(_LOOK_S)
-        state, status = _condition(pid)
-        if state == _DEAD and status and not self.owes():
+        if (status := kernel.condition(pid)[1]) and not self.owes():
             raise self.failure(children.ending(os.waitstatus_to_exitcode(status)))
 
     def await_exit(self, deadline: float) -> None:
         """Discard its output, until it has closed that and has exited."""
         while (left_s := deadline - time.monotonic()) > 0 and self._poll.poll(1000 * left_s):
             if not os.read(self.output, select.PIPE_BUF):
-                if _condition(self._shared[_PID])[0] == _DEAD:
+                if kernel.condition(self._shared[_PID])[0] == "Z":
                     return
                 time.sleep(_LOOK_S)
 
@@ -306,22 +302,10 @@ class ProgramProcess:
         return self.pipes.failure(how, self._round)
 
 
-def _condition(pid: int) -> tuple[bytes, int]:
-    """A process's state as ``ps`` shows it, and its wait status. It need not be a child."""
-    with suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
-        columns = file.read().rpartition(b")")[2].split()
-        return columns[0], int(columns[_STATUS_COLUMN])
-    return _DEAD, 0
-
-
 def _is_busy(pid: int) -> bool:
-    """Whether any thread of a process, or of one below it, is at work."""
+    """Whether any thread of a process, or of one below it, runs or waits for a disk."""
     with suppress(OSError):  # one has just ended
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            if _condition(int(thread.name))[0] in _BUSY:
-                return True
-            if any(_is_busy(int(child)) for child in (thread / "children").read_bytes().split()):
-                return True
+        return any(kernel.condition(thread)[0] in "RD" for thread in kernel.threads(pid))
     return False
 
 

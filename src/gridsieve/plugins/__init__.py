@@ -12,22 +12,12 @@ from gridsieve.plugins.hosts import (
     try_out,
 )
 from gridsieve.plugins.identity import named_files
-from gridsieve.plugins.loading import (
-    POLICIES,
-    START_S,
-    detects,
-    failure,
-    files,
-    load,
-    policy,
-    specs,
-)
+from gridsieve.plugins.loading import POLICIES, START_S, failure, files, load, policy, specs
 
 __all__ = [
     "POLICIES",
     "START_S",
     "be_silent",
-    "detects",
     "digests",
     "failure",
     "files",

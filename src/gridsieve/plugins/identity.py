@@ -48,7 +48,8 @@ def note_outputs(named: Mapping[str, list[str]], notes: Path) -> None:
             with notes.open("ab", 0) as file:
                 file.write(os.fsencode(f"{word}\n"))
 
-    opens.watch(see if words else None)
+    if words:
+        opens.watch(see)
 
 
 def noted_outputs(notes: Path) -> list[str]:

@@ -109,11 +109,12 @@ def witnessed(scratch: Path, has_files: bool) -> Iterator[dict[str, str]]:
                 note(Path(path), is_output)
 
         sys.meta_path.insert(0, witness := SimpleNamespace(find_spec=look))
-        opens.watch(see if has_files else None)
+        if has_files:
+            opens.watch(see)
         try:
             yield found
         finally:
-            opens.watch(None)
+            opens.watch()
             sys.meta_path.remove(witness)
         log.seek(0)
         notes = list(map(json.loads, log.read().splitlines()[::-1]))  # the first counts

@@ -9,16 +9,15 @@ from types import FrameType
 
 from gridsieve.plugins.loading import MODULE
 
-Watcher = Callable[[str, bool], object]  # gets the absolute path, and whether that is for output
+_add_hook = cache(sys.addaudithook)  # which cannot be undone
+_watchers: list[Callable[[str, bool], object]] = []
 
-_watchers: list[Watcher] = []
 
-
-def watch(watcher: Watcher | None) -> None:
-    """In this process and its later forks, in place of any other."""
-    _watchers[:] = [watcher] if watcher else []
-    if watcher:
-        _listen()
+def watch(*watchers: Callable[[str, bool], object]) -> None:
+    """Only these hear, in later forks too, of each absolute path and whether it is for output."""
+    _watchers[:] = watchers
+    if watchers:
+        _add_hook(_hear)
 
 
 def is_by_a_plug_in() -> bool:
@@ -31,15 +30,10 @@ def is_by_a_plug_in() -> bool:
     return False
 
 
-@cache
-def _listen() -> None:
-    sys.addaudithook(_hear)  # which cannot be undone
-
-
 def _hear(event: str, given: tuple[object, ...]) -> None:
-    if event == "open" and _watchers:
+    for watcher in _watchers if event == "open" else ():
         path, _, flags = given
         if isinstance(path, str | bytes | os.PathLike) and isinstance(flags, int):
             is_output = bool(flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC | os.O_EXCL))
             with suppress(OSError, ValueError):  # the caller's own affair
-                _watchers[0](os.path.abspath(os.fsdecode(path)), is_output)
+                watcher(os.path.abspath(os.fsdecode(path)), is_output)

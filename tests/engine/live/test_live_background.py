@@ -9,9 +9,10 @@ import pytest
 from live_rigs import scenario
 from test_live_waiting import A, is_whole, policy
 
-from gridsieve.engine.live.processes import kernel, status
+from gridsieve.engine.live.processes import status
 from gridsieve.engine.live.processes.backgrounds import BackgroundWatch
 from gridsieve.records.observations import ByKind, Overrun, SlowCode
+from gridsieve.system import kernel
 from gridsieve.system.processes import memory_file
 
 ONCE = "os.getenv('BEGUN') or os.environ.update(BEGUN='1') or {}"  # it may skip any one round

@@ -15,7 +15,7 @@ import pytest
 
 from gridsieve.engine.live.lag import Laggards, LagWatch
 from gridsieve.engine.live.layout import Layout
-from gridsieve.engine.live.processes import clock, kernel, status
+from gridsieve.engine.live.processes import clock, status
 from gridsieve.engine.live.processes.affinity import Overload
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
 from gridsieve.engine.live.processes.link_end import LinkEnd
@@ -27,6 +27,7 @@ from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink, link_
 from gridsieve.engine.live.processes.worker import Hold
 from gridsieve.records.observations import ByKind, MissedBeats, MonitorGap, Observation
 from gridsieve.records.raw import CLOCK_SKEW_ROUNDS
+from gridsieve.system import kernel
 from gridsieve.system.processes import memory_file
 
 ROUNDS, PATIENCE = 120, 15

@@ -12,7 +12,7 @@ import pytest
 from live_rigs import hijack, scenario
 
 from gridsieve.engine.live.lag import LagWatch
-from gridsieve.engine.live.processes import clock, kernel, status
+from gridsieve.engine.live.processes import clock, status
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.owntime import BUDGET_ROUNDS, Budget
@@ -21,6 +21,7 @@ from gridsieve.gathering import paces
 from gridsieve.judge import hosts
 from gridsieve.records.info import Cell, RunInfo
 from gridsieve.records.observations import Behind, ByKind, Overrun, SlowCode
+from gridsieve.system import kernel
 from gridsieve.system.processes import memory_file
 
 A = "isle-0/1"

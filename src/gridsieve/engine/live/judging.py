@@ -18,14 +18,13 @@ from threading import Event, Lock, Thread
 from typing import Any, NamedTuple, TypeVar, cast
 
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.recorder import SEGMENT_S
 from gridsieve.gathering.follower import Closing, Follower, Holdings
 from gridsieve.gathering.island import IslandRecords, IslandResult
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.records.observations import CpuSpent, Note, Observation
 from gridsieve.records.segment import KeySpan, Start
-from gridsieve.system import threads
+from gridsieve.system import kernel, threads
 from gridsieve.system import workers as pools
 from gridsieve.system.children import Child, ending, portable
 

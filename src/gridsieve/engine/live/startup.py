@@ -20,7 +20,6 @@ from gridsieve.engine.live.operator import Confirmed, OperatorServer
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.past import Past
 from gridsieve.engine.live.peers import Joined, Peers
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.processes.status import DONE, FORKED, STAGE, WARM
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.engine.live.recorder import Recorder, survey
@@ -35,7 +34,7 @@ from gridsieve.records.observations import Failed, LateStart, Turn
 from gridsieve.records.rounding import plant_sizes
 from gridsieve.records.segment import SegmentKey, Start
 from gridsieve.runfolder import manifest
-from gridsieve.system import cgroups
+from gridsieve.system import cgroups, kernel
 from gridsieve.system.interrupts import Interrupts
 
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from gridsieve.control.wire import seal
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
@@ -23,6 +22,7 @@ from gridsieve.records.rounding import plant_sizes
 from gridsieve.records.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
 from gridsieve.scenario.model import Scenario
+from gridsieve.system import kernel
 
 _STRIDE = 4096  # controller-rounds between two reports
 _MOST_STRIDE_ROUNDS = 100

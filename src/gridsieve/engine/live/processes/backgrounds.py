@@ -7,10 +7,10 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.processes.owntime import QUIET, Background
 from gridsieve.engine.live.processes.status import EXPECTED, OVERRUN, PID, WOKE, StatusPages
 from gridsieve.records.observations import Overrun, SlowCode
+from gridsieve.system import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 LOOK = 0.1  # of a round: before a round's end, and between two looks at work that goes on

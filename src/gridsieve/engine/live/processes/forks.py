@@ -8,7 +8,6 @@ import traceback
 from typing import NoReturn
 
 from gridsieve._native import memory
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.monitor_worker import MonitorConfig
 from gridsieve.engine.live.processes.plan import Plan
@@ -16,6 +15,7 @@ from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.records.observations import Failed
+from gridsieve.system import kernel
 from gridsieve.system.children import die_with, reseed_numpy
 
 # Imported before the forks, so that the workers share their code.

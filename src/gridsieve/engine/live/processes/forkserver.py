@@ -12,7 +12,7 @@ import time
 from collections import deque
 from typing import NamedTuple
 
-from gridsieve.engine.live.processes import forks, kernel
+from gridsieve.engine.live.processes import forks
 from gridsieve.engine.live.processes.affinity import stand_aside, step_in
 from gridsieve.engine.live.processes.agenda import Agenda, awaiting_round
 from gridsieve.engine.live.processes.backgrounds import BackgroundWatch
@@ -44,6 +44,7 @@ from gridsieve.records.observations import (
     Signalled,
     Stopped,
 )
+from gridsieve.system import kernel
 
 ACCOUNT_S = 1.0
 LOOK_S = 0.1  # for new orders

@@ -14,12 +14,12 @@ from pathlib import Path
 from typing import NoReturn
 
 from gridsieve import plugins
-from gridsieve.engine.live.processes import footprint, forks, kernel
+from gridsieve.engine.live.processes import footprint, forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
 from gridsieve.plugins.identity import note_outputs
 from gridsieve.records.raw import FOLDER, OUTPUTS
-from gridsieve.system import processes, threads
+from gridsieve.system import kernel, processes, threads
 from gridsieve.system.children import die_with
 
 

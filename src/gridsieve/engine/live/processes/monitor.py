@@ -14,7 +14,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.engine.live.orders import OrderReader
-from gridsieve.engine.live.processes import heartbeats, kernel, wires
+from gridsieve.engine.live.processes import heartbeats, wires
 from gridsieve.engine.live.processes.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overload
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
@@ -29,6 +29,7 @@ from gridsieve.engine.live.processes.status import (
     StatusPages,
 )
 from gridsieve.records.observations import MonitorGap
+from gridsieve.system import kernel
 
 TICKS: Final = 10  # in a round, on a host that shares islands; a sample waits up to one of them
 _COLLECT: Final = 0.45  # in strict time, setpoints leave this part of a round after the wake

@@ -8,7 +8,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from gridsieve.engine.live.processes import kernel
+from gridsieve.system import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 BUDGET_S = 1.0  # by which a controller's own time may exceed its rounds' length,

@@ -9,8 +9,8 @@ import time
 from contextlib import suppress
 from typing import Final, final
 
-from gridsieve.engine.live.processes import kernel
 from gridsieve.engine.live.processes.status import CPU, OVERRUN, REAL_COST, StatusPages
+from gridsieve.system import kernel
 
 _UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep

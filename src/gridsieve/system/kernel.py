@@ -33,9 +33,16 @@ def main_thread(pid: int) -> tuple[bool, int]:
 
     ``waitpid`` tells of either only once every thread has obeyed, and one may be stuck in a disk.
     """
-    columns = _stat(f"/proc/{pid}")
-    status = int(columns[_EXIT_CODE]) * (columns[0] == b"Z")
-    return columns[0] == b"T", os.WTERMSIG(status)
+    now, status = condition(pid)
+    return now == "T", os.WTERMSIG(status)
+
+
+def condition(pid: int) -> tuple[str, int]:
+    """Its ``state``, and its wait status if it is dead and not yet reaped. It may be no child."""
+    with suppress(OSError):
+        columns = _stat(f"/proc/{pid}")
+        return columns[0].decode(), int(columns[_EXIT_CODE]) if columns[0] == b"Z" else 0
+    return "Z", 0
 
 
 def state(pid: int) -> str:
