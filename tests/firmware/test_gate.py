@@ -267,3 +267,10 @@ def test_only_the_host_with_the_verdict_writes_the_outcome(shell, monkeypatch):
     shell(*words, "--host-index", 1, "--no-such-option", expect=2)
     assert cases(shell, "failure") == ["caught is held", "every event is run"]
     assert json.loads((shell.folder / "feed").read_text().splitlines()[-1])["gate"] == "failed"
+
+
+def test_an_energy_of_0_is_a_value_but_a_bus_that_is_not_there_has_none(shell):
+    figures = "converters.isle/0.off_share_hours", "unserved_kwh.isle/0", "unserved_kwh.isle/9"
+    expecting(shell, "\n".join(f'at_most."islands.0.energy.{one}" = 5' for one in figures))
+    shell(*VIRTUAL, expect=4)
+    assert cases(shell, "failure") == [f"islands.0.energy.{figures[2]} is at most 5"]

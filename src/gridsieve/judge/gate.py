@@ -64,7 +64,7 @@ def judge(
     ``ends`` has the rounds of the islands that were stopped sooner than others.
     A ``partial`` verdict lacks thinned rounds, so most of its figures settle no bound.
     """
-    others = list(_bounds(expect, verdict, partial))
+    others = list(_bounds(expect, scenario, verdict, partial))
     if expect.dropped_events:
         found = f"{expect.dropped_events} dropped, as the run was made shorter"
         others.append(Expectation("every event is run", found, False))
@@ -111,8 +111,16 @@ def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:
         yield Expectation(f"{promise} is {wanted}", found, met if is_settled else None)
 
 
-def _bounds(expect: Expect, verdict: Verdict, partial: bool) -> Iterator[Expectation]:
+def _bounds(
+    expect: Expect, scenario: Scenario, verdict: Verdict, partial: bool
+) -> Iterator[Expectation]:
     summary = msgspec.to_builtins(verdict)
+    zeros = {island.name: dict.fromkeys(island.points, 0) for island in scenario.islands}
+    for island in summary["islands"]:
+        if energy := island["energy"]:  # summary.json leaves out its zeros
+            energy["unserved_kwh"] = zeros[island["name"]] | energy["unserved_kwh"]
+            for one in energy["converters"].values():
+                one |= {"off_share_kwh": 0, "off_share_hours": 0} | one
     for words, bounds, sign in (("at least", expect.at_least, 1), ("at most", expect.at_most, -1)):
         for name, bound in bounds.items():
             value = verdict.incident_count if name == "incidents" else _figure(summary, name)
