@@ -180,3 +180,12 @@ KEYS = st.sets(st.builds(SegmentKey, st.integers(0, 1), st.just(0), st.integers(
 @given(KEYS, KEYS)
 def test_spans_subtract_as_sets_do(wanted, held):
     assert set(from_spans(lacking(to_spans(wanted), to_spans(held)))) == wanted - held
+
+
+def test_a_judge_does_not_stay_behind_for_a_host_that_is_lost(tmp_path):
+    plan = pair(rounds=3000)
+    host = Host(tmp_path, plan)
+    host.take(*encoded(life(plan, 1, range(200), hosts=2, end=None)))
+    for one in life(plan, 0, range(2500), hosts=2, end=None):
+        host.take(*encoded([one]))
+        assert one.rounds < 1000 or host.judge.judged[0] >= one.rounds - MOST_BEHIND

@@ -127,7 +127,7 @@ class Follower:
                 history = History(outlines := self._logs.outlines)
                 course = self._course = Course(self._scenario, history, earlier=course)
             for group in self._groups(numbers, course):
-                settled = _settled(course, group[0].number)
+                settled = _settled(course, group[0].number, lost)
                 if down.issuperset(course.hosts(group[0].number)):  # or the close would take long
                     settled = max(settled, reached.get(host, 0) - 2 * STRIDE_ROUNDS)
                 before = [one.judge.judged for one in group]
@@ -258,10 +258,11 @@ def _is_spoiled(one: JudgePass) -> bool:
     return one.stale or one.revised
 
 
-def _settled(course: Course, number: int) -> int:
-    """The round before which no more rows are expected. A host far behind is not waited for."""
+def _settled(course: Course, number: int, lost: set[int]) -> int:
+    """The round before which no more rows are expected from hosts that keep up."""
     reached = dict.fromkeys(course.hosts(number), 0)
     for life in course.history.incarnations.values():
         if life.host in reached and life.rounds - SETTLING_ROUNDS > life.first_round:
             reached[life.host] = life.rounds - SETTLING_ROUNDS
-    return max(min(reached.values()), max(reached.values()) - 2 * STRIDE_ROUNDS)
+    awaited = [rounds for host, rounds in reached.items() if host not in lost] or reached.values()
+    return max(min(awaited), max(reached.values()) - 2 * STRIDE_ROUNDS)
