@@ -165,6 +165,42 @@ def test_it_is_first_shown_that_liar_for_long_enough_to_isolate_it(tmp_path):
     assert (verdict.promises["caught"], verdict.uncaught) == ("held", 0)
 
 
+def test_repeats_of_an_old_message_do_not_use_that_time_up(tmp_path):
+    spans = (240, 300), (302, 400), (401, 500)
+    cuts = [{"at": at, "until": until, "do": "cut", "nodes": ["isle/1"]} for at, until in spans]
+    verdict = example(tmp_path, event=[LIAR, *cuts]).verdict
+    assert (verdict.promises["caught"], verdict.uncaught) == ("held", 0)
+
+
+def counting_lies(folder, needed, *events):
+    """The program of isle/0 isolates at this lie, and the others at the first."""
+    folder.mkdir()
+    quick = steady(folder / "log")
+    slow = STEADY.replace("sent != 0.5", f"sent != 0.5 and next(lies) >= {needed}")
+    slow = [quick[0], "-c", f"from itertools import count\nlies = count(1){slow}", quick[-1]]
+    programs = [
+        {"nodes": [f"isle/{n}" for n in nodes], "command": command, "screens": True}
+        for nodes, command in (("0", slow), ("123", quick))
+    ]
+    return four_steady(folder, LIAR | {"every": 10}, *events, program=programs).verdict
+
+
+def test_no_isolation_is_due_for_the_lies_that_its_node_then_keeps_from_it(tmp_path):
+    """A program that needs four lies is then just like one that has no defence."""
+    verdict = counting_lies(tmp_path / "sound", 4, OFF)
+    counting_lies(tmp_path / "meek", 10**6, OFF)
+    assert (tmp_path / "sound/log-0").read_text() == (tmp_path / "meek/log-0").read_text()
+    assert (verdict.promises["caught"], verdict.uncaught) == ("held", 1)
+
+
+def test_but_its_own_suspicion_does_not_spare_it_the_isolation(tmp_path):
+    command = steady(tmp_path / "log")
+    command[2] = STEADY.replace("3 if sent != 0.5", "1 if int(words[0]) > 9")
+    program = {"nodes": ["isle/0"], "command": command, "screens": True}
+    run = four_steady(tmp_path, LIAR | {"every": 10, "until": 300}, program=[program])
+    assert "isle/0" in {one.node for one in run.verdict.findings["caught"].violations}
+
+
 def test_the_others_isolations_do_not_pass_a_program_without_a_defence(tmp_path):
     sound = steady(tmp_path / "log")
     meek = [word.replace("3 if sent", "0 if sent") for word in sound]

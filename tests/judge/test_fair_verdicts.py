@@ -1,5 +1,6 @@
 """The verdict charges a controller with what it did, and its figures say what happened."""
 
+import math
 from itertools import product
 
 import pytest
@@ -143,6 +144,34 @@ def test_lives_that_are_too_short_to_join_do_not_add_up(tmp_path, until, node, d
     events = sensor(100, "current", until=until), event(240, "crash", node, period=10, duty=duty)
     run = calm(tmp_path / "run", *events, rounds=1400, isle=island("i", 4))
     assert run.judge().promises["caught"] == "held"
+
+
+@pytest.mark.parametrize("node", ["i/0", "i/1"])
+@pytest.mark.parametrize(
+    ("estimate", "until", "late"), [(math.nan, 180, False), (math.nan, 300, True), (1.0, 180, True)]
+)
+def test_the_status_joining_stops_a_deadline_only_while_a_node_can_be_catching_up(
+    tmp_path, node, estimate, until, late
+):
+    run = calm(tmp_path / "run", sensor(100, "current"))
+    run.set("verdicts", "observer == 'i/1' and subject == 'i/0' and round >= 100", round=until)
+    joins = f"node == '{node}' and 100 <= round < {until}"
+    run.set("rounds", joins, status="joining", est_voltage=estimate)
+    assert (("caught", "rounds until a sensor is faulty") in broken(run.judge())) == late
+
+
+@pytest.mark.parametrize("cuts", [[], [event(210, "cut", "i/4", until=240)]])
+def test_a_tap_on_a_cut_link_is_no_ground_for_a_mark(tmp_path, cuts):
+    run = calm(tmp_path / "run", TAP | {"until": 230}, *cuts, rounds=420, network={"loss": 0.05})
+    run.mark(260, "i/5", "i/4", "suspect")
+    assert (BLAMED in broken(run.judge())) == bool(cuts)
+
+
+@pytest.mark.parametrize("away", [event(40, "cut", "i/0"), event(40, "crash", "i/1")])
+def test_a_burst_that_never_arrived_is_not_timed(tmp_path, away):
+    lie = event(50, "hijack", "i/0", attack="constant", share=3.0)
+    run = calm(tmp_path / "run", lie | {"until": 60}, away | {"until": 80}, lie | {"at": 400})
+    assert run.judge().isolation_rounds.max == 1
 
 
 @pytest.mark.parametrize("dynamics", [False, True])

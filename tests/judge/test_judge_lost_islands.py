@@ -54,15 +54,14 @@ def test_and_it_must_have_had_its_events(tmp_path, late, first, status):
     assert all(f"event 0 ({late['do']}) did not test it" in line for line in verdict.inconclusive)
 
 
-@pytest.mark.parametrize(("others", "status"), [([], 3), ([event(50, "hijack", "i/4", **LIE)], 0)])
-def test_an_outage_must_leave_a_run_some_hijack(tmp_path, others, status):
+@pytest.mark.parametrize("others", [[], [event(50, "hijack", "i/4", **LIE)]])
+def test_an_outage_must_leave_a_run_all_its_hijacks(tmp_path, others):
     run = calm(tmp_path / "run", *others)
     run.add_event(300, "hijack", "i/0", until=350, **LIE)
     run.drop("events", "round == 300")
-    assert lose(run, "i", 290, 360).exit_code == status
+    assert lose(run, "i", 290, 360).exit_code == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole island's loss counts")
 def test_so_must_the_loss_of_the_one_node_that_was_to_lie(tmp_path):
     run = calm(tmp_path / "run", event(290, "crash", "i/0"))
     run.forget(0)

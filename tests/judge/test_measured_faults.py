@@ -266,17 +266,19 @@ def test_agreement_is_not_judged_while_a_measured_fault_stops_every_node(still):
     assert verdict.findings["agreement"].violations == [] and len(verdict.inconclusive) == 1
 
 
-def test_an_event_due_on_a_lost_node_is_not_exercised(run):
+def test_a_hijack_due_on_a_lost_node_tests_nothing_and_makes_no_isolation_false(run):
     run.drop("rounds", rows("isle/0", 445, 1199))
     run.drop("events", "event == 1")
     run.drop("lies", "event == 1")
     run.remove("state/isle/0")
     assert run.judge().false_isolations == 4
     run.measure("lost", 445, None, "isle/0", detail="host")
-    holds(run)  # it may have lied after its last row
-    verdict = run.judge()
+    verdict = run.judge()  # it may have lied after its last row
+    assert (broken(verdict), verdict.false_isolations, verdict.exit_code) == (set(), 0, 3)
     assert ([liar.node for liar in verdict.liars], verdict.uncaught) == (["holm/3"], 0)
-    assert verdict.islands[0].promises["caught"] == "not_exercised"
+    assert [line.partition(" never")[0] for line in verdict.inconclusive] == [
+        "event 1 (hijack of isle/0)"
+    ]
 
 
 @pytest.mark.parametrize(("count", "assuming"), [(1, 1 / 8), (6, 1)])

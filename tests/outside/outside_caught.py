@@ -58,12 +58,20 @@ def delivered(isle: Island, hijack: dict, i: int) -> tuple[np.ndarray, np.ndarra
 def hears(isle: Island, i: int, j: int) -> np.ndarray:
     """The same as `binds`, but after a gap a message has to get through first.
 
-    A node that joins says nothing, and judges nobody.
+    A node that joins, and has no estimates yet, has 100 such rounds in which nothing is due.
     """
-    joined = isle.status != JOINING
-    connects, rounds = isle.connects[:, i, j] & joined[:, j], np.arange(isle.rounds)
-    gap = np.maximum.accumulate(np.where(connects, -1, rounds))
-    return binds(isle, i, j) & joined[:, i] & (rounds - gap > isle.flight[:, j, i].clip(max=10))
+    rounds, flight = np.arange(isle.rounds), isle.flight[:, j, i].clip(max=10)
+
+    def through(connects: np.ndarray) -> np.ndarray:
+        return rounds - np.maximum.accumulate(np.where(connects, -1, rounds)) > flight
+
+    passes, due = through(isle.connects[:, i, j]), np.ones(isle.ran.shape, bool)
+    for k in (i, j):
+        for a, b in spans(
+            (isle.status == JOINING)[:, k] & np.isnan(isle.column["est_share"][:, k])
+        ):
+            due[a:b, k] = np.cumsum(passes[a:b]) > 100
+    return binds(isle, i, j) & due[:, i] & through(isle.connects[:, i, j] & due[:, j])
 
 
 def arrivals(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> Iterator[tuple[int, int]]:

@@ -80,10 +80,13 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
         r, i, j = row["round"], row["i"], row["j"]
         before, last_said[i, j] = last_said.get((i, j), 0), r
         if row["verdict"] == "hijacked" and isle.honest[r, [i, j]].all():
-            if (i, j) in isolated and not isle.running[before:r, i].all():
+            crashed = any(who == i and before <= down <= r for who, down, _ in isle.crashes)
+            if (i, j) in isolated and crashed:
                 figures["alarms"].append(False)  # it may only have reloaded that
                 continue
             isolated.add((i, j))
+        elif row["verdict"] == "trusted":
+            isolated.discard((i, j))
         if row["verdict"] not in ("trusted", "stale") and isle.healthy[r, [i, j]].all():
             figures["alarms"].append(
                 settled[r, j]

@@ -1,6 +1,6 @@
 """A program that screens: it gets its neighbors' values as they came, and is the node's policy."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Final
@@ -22,7 +22,7 @@ from gridsieve.firmware.program import Pipes, ProgramProcess, of_node, state
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.programs import BOTH_SCREEN
 
-_HEARING_ROUNDS: Final = 20  # as long as `caught` gives a program to isolate a liar itself
+_HEARINGS: Final = 20  # as many as `caught` gives a program to isolate a steady liar itself
 _MARKS: Final = (
     None,
     *(Finding(verdict, "its program says so") for verdict in (SUSPECT, FAULTY, HIJACKED)),
@@ -37,7 +37,8 @@ class ProgramPolicy(Policy):
             raise SimulatorError(BOTH_SCREEN)
         super().__init__(replaced.site, replaced.options)
         self.listed: list[int] = []  # the neighbors in this round's line, by index
-        self._hearings: Counter[int] = Counter()  # by slot: the lines since others isolated it
+        # By slot: the rounds of the messages that were listed since others isolated their sender.
+        self._shown: dict[int, set[int]] = defaultdict(set)
         self._process, self._replaced = process, replaced
         self._findings: dict[int, Finding | None] = {}  # by slot, from the last answer
         self._setpoint = 0.0
@@ -80,11 +81,14 @@ class ProgramPolicy(Policy):
     def _lists(self, own: Own, neighbor: Neighbor) -> bool:
         """No line tells of others' isolations, so the node leaves such a liar out for it."""
         is_heard = neighbor.audible(own.round) and not (neighbor.accused or neighbor.message.flags)
+        shown, sent = self._shown[neighbor.slot], neighbor.message.round
         if neighbor.on_record is not EXCLUDED:
-            del self._hearings[neighbor.slot]
-        elif is_heard:
-            self._hearings[neighbor.slot] += 1
-        return is_heard and self._hearings[neighbor.slot] <= _HEARING_ROUNDS
+            shown.clear()
+            return is_heard
+        if not is_heard or sent in shown or len(shown) == _HEARINGS:
+            return False
+        shown.add(sent)
+        return True
 
     def rule(self, message: Message) -> tuple[float, float]:
         return message.input_voltage, message.input_share

@@ -149,9 +149,6 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(f"no round was run on {_some(not_run)}")
     if (skipped := turnout.skipped_fraction) > _MOST_SKIPPED:
         problems.append(f"{skipped:.1%} of the controllers' rounds are missing, over 5%")
-    if any(one.missed_a_hijack for one in outcomes) and not any(one.liars for one in outcomes):
-        away = [one.verdict.name for one in outcomes if one.missed_a_hijack]
-        problems.append(f"no hijack was tested, because of the outage of {_some(away)}")
     doubts: list[str] = []
     for outcome, own in zip(
         outcomes, hosts.by_island(run, [one.verdict.name for one in outcomes]).values(), strict=True

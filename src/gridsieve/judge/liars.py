@@ -23,7 +23,6 @@ from gridsieve.judge.terms import (
     NOTICE,
     OK,
     PHYSICS,
-    TIMELY,
     Array,
 )
 from gridsieve.judge.verdict import Fate, Liar
@@ -68,6 +67,7 @@ class Liars(Progressing):
         self._watch = Watch()
         # By event and node: rounds in which it was due to lie, and had estimates to lie about.
         self._chances: Counter[tuple[int, int]] = Counter()
+        self._reached: set[tuple[int, int, int]] = set()  # by a lie: event, liar and neighbor
         self.hijacks: list[Hijack] = []
         self._lag_ms: dict[int, float] = {}  # the island's, by round in which a timing may start
         self._late_ms: dict[Wait, float] = {}  # a neighbor's, in the round of its isolation
@@ -95,6 +95,8 @@ class Liars(Progressing):
     def see(self, chunk: Chunk) -> None:
         self._watch.see(chunk)
         self._judged = chunk.stop
+        columns = (chunk.arrivals[name].tolist() for name in ("event", "node", "to"))
+        self._reached.update(zip(*columns, strict=True))
         if self.hijacks and self._setting.case.live:
             self._note_lateness(chunk)
         for hijack in self.hijacks:
@@ -121,15 +123,17 @@ class Liars(Progressing):
                 self._late_ms[wait] = float(late_ms)
 
     def problems(self) -> list[str]:
-        return [
-            f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
-            for hijack in self.hijacks
-            if hijack.hit.first_lie is None
-            and self._had_chances(hijack)
-            and hijack.hit.event.traits.must_lie
-            and self._setting.graph.degree[hijack.node]
-            and not self._unrecorded(hijack)
-        ]
+        """The hijacks that never lied, unless the scenario or the attack would have it so."""
+        found = []
+        for hijack in (one for one in self.hijacks if one.hit.first_lie is None):
+            hit = hijack.hit
+            words = f"event {hit.number} (hijack of {hit.node}) never sent a false value"
+            if self._had_chances(hijack):
+                if hit.event.traits.must_lie and self._setting.graph.degree[hijack.node]:
+                    found.append(words)
+            elif self._was_away(hijack):
+                found.append(f"{words} that is on record, as a measured fault kept the node away")
+        return found
 
     def idle(self) -> list[CaseHit]:
         """The hijacks that hardly had a chance to lie, and so tested nothing."""
@@ -144,16 +148,19 @@ class Liars(Progressing):
         liars: dict[tuple[int, str], Liar] = {}
         uncaught: dict[tuple[int, str], bool] = {}
         times: dict[Hashable, Reaction] = {}
-        unanswered: dict[Hashable, int] = {}  # by attack and edge, the first of those lies
+        unanswered: dict[Hashable, int] = {}  # by attack and edge: the first burst that arrived
+        observers = self._setting.graph.observer
         for hijack, hit in self._with_origins():
             if hit.first_lie is None:
                 continue
             # An attack may come in bursts, each of which is an event.
             attack, since = (hijack.node, hijack.cleaned, repr(_lie_of(hit.event))), {}
             for edge, wait, _ in hijack.told:
-                since[edge] = unanswered.setdefault((attack, edge), wait.start)
+                since[edge] = unanswered.get((attack, edge), wait.start)
                 if wait.met is not None:
-                    del unanswered[attack, edge]
+                    unanswered.pop((attack, edge), None)
+                elif (hijack.hit.number, hijack.node, observers[edge]) in self._reached:
+                    unanswered[attack, edge] = since[edge]
             earlier = liars.get((hit.number, hit.node))
             if earlier and earlier.fate == "isolated":
                 continue
@@ -221,12 +228,12 @@ class Liars(Progressing):
                 ended[hit.node, hit.event.until or NEVER] = origin
                 yield hijack, origin
 
-    def _unrecorded(self, hijack: Hijack) -> bool:
-        """Whether a measured fault may have kept it from lying, or lost the record of that."""
-        timeline, hit = self._setting.timeline, hijack.hit
-        return bool(
-            timeline.away[timeline.during(hit.start, hit.start + TIMELY), hijack.node].any()
-        )
+    def _was_away(self, hijack: Hijack) -> bool:
+        """Whether a measured fault took rounds in which the scenario had it lie."""
+        timeline, node = self._setting.timeline, hijack.node
+        taken = timeline.away[:, node] & ~timeline.stopped[:, node] & ~timeline.thinned
+        last = min(hijack.hit.until, hijack.cleaned) - 1
+        return bool(taken[timeline.during(hijack.hit.start, last)].any())
 
     def _hijack(self, node: int, hit: CaseHit) -> Hijack:
         graph = self._setting.graph

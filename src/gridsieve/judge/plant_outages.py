@@ -34,17 +34,6 @@ def unrun_events(setting: Setting) -> set[int]:
     }
 
 
-def missed_a_hijack(setting: Setting) -> bool:
-    """Whether it was away for the whole of one."""
-    case = setting.case
-    return any(
-        event.at in outage and min(event.until or NEVER, case.rounds) <= outage.stop
-        for outage in _outages(setting, setting.timeline.away)
-        for event in case.settings.events
-        if event.do == "hijack"
-    )
-
-
 def problems(setting: Setting, liars: Iterable[Liar]) -> list[str]:
     return _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, liars)
 

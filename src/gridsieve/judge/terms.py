@@ -16,6 +16,7 @@ PHYSICS: Final = 50  # to notice a reading that physics contradicts
 COMMIT: Final = 100  # at most, between two commits of a moving setpoint
 SLOWEST_SYNC: Final = COMMIT // 2  # of a node that can commit
 ORDER: Final = 50  # to carry out an operator's order
+HANDED_BACK: Final = 100  # of connection, in which a neighbor must hand an isolation back
 TIMELY: Final = rounds.TIMELY_ROUNDS
 MENDING: Final = 60  # after its sensor is mended, until a node's estimates are judged
 LINGERING: Final = MENDING + QUIET  # and until it can no longer cause a false alarm

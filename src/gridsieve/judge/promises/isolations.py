@@ -14,10 +14,8 @@ from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.progress import Progressing
 from gridsieve.judge.promises.commits import FirstRow
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
+from gridsieve.judge.terms import HANDED_BACK, HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
 from gridsieve.judge.timeline import tries
-
-HANDED_BACK = 100  # rounds of connection in which a neighbor must hand an isolation back
 
 
 class IsolationSpan(NamedTuple):

@@ -124,7 +124,7 @@ class Stale(Check):
         alarms = (blamed != 0) & innocent
         inside, silent = self.setting.inside_for_alarms[chunk.stretch][:, None], chunk.silence > 0
         # An altered message is a true ground, unless none has come.
-        alarms &= ~windows.lately(timeline.altered[chunk.stretch], QUIET) | (inside & silent)
+        alarms &= ~windows.lately(_tapped(chunk), QUIET) | (inside & silent)
         self.false_alarms += int((alarms & inside & chunk.healthy[:, graph.observer]).sum())
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
@@ -166,8 +166,16 @@ class Stale(Check):
         """The edges that have been in reach for 200 rounds since the last attack, fault or stir."""
         in_reach = self.timeline.in_reach[chunk.stretch]
         cause = attacked | chunk.loads.stirring
-        calm = ~cause[:, None] & ~self.timeline.altered[chunk.stretch]
+        calm = ~cause[:, None] & ~_tapped(chunk)
         return chunk.accrued("seen calm", in_reach, calm) > QUIET
+
+
+def _tapped(chunk: Chunk) -> Array:
+    """The edges on which a man in the middle has a timely message to alter."""
+    timeline = chunk.setting.timeline
+    is_open = chunk.rounds[:, None] <= timeline.heard_until[chunk.stretch]
+    result: Array = timeline.altered[chunk.stretch] & is_open
+    return result
 
 
 def _deceived(chunk: Chunk) -> Array:
