@@ -1,8 +1,9 @@
-"""Find when the real network lost all of a link's datagrams, or all from some size on.
+"""Find when the real network lost or delayed many of a link's datagrams, or all from some size on.
 
 A datagram is lost if it left for another host, and its receiver listened in vain. Those that
 directly follow such a one count too, if the receiver stopped listening before their time was up.
 For the first, a shorter time will do if nothing at all came over the link meanwhile.
+One that the network held back for longer than a link that connects may, counts as lost.
 """
 
 from collections.abc import Iterator
@@ -21,6 +22,8 @@ from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _LOST_ROUNDS = 2 * TIMELY_ROUNDS  # slow code may hold a datagram up at either end
 _SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listens has said so
+_LATE_ROUNDS = 5
+MOST_LOST, LOSS_WINDOW = 20, 100  # on a way that still connects: so many in so many rounds
 
 
 class BlackHole(Struct, frozen=True, array_like=True):
@@ -43,6 +46,8 @@ class _Link(Struct, array_like=True):
     ended: list[BlackHole] = []  # the long ones
     open: BlackHole | None = None
     heard_until: int = 0
+    short: list[BlackHole] = []  # the others, while they are in the window
+    lossy: list[BlackHole] = []  # each spans short ones that were too many together
 
     def arrive(self, round: int, size: int) -> None:
         self.heard_until = round + 1
@@ -64,7 +69,18 @@ class _Link(Struct, array_like=True):
     def _close(self) -> None:
         if self.open and self.open.is_long:
             self.ended.append(self.open)
+        elif self.open:
+            self._add_up(self.open)
         self.open = None
+
+    def _add_up(self, last: BlackHole) -> None:
+        since = last.last_loss - LOSS_WINDOW
+        self.short = [one for one in (*self.short, last) if one.first_loss > since]
+        if (lost := sum(one.lost for one in self.short)) > MOST_LOST:
+            first = self.short[0]
+            if self.lossy and first.start <= self.lossy[-1].until:
+                first = self.lossy.pop()
+            self.lossy.append(replace(first, until=last.until, lost=lost, last_loss=last.last_loss))
 
 
 class BlackHoles(Struct):
@@ -95,7 +111,7 @@ class BlackHoles(Struct):
     def long(self) -> Iterator[tuple[int, int, BlackHole]]:
         """Each after its receiver and its sender."""
         for key, link in sorted(self.links.items()):
-            for hole in (*link.ended, link.open):
+            for hole in (*link.ended, *link.lossy, link.open):
                 if hole and hole.is_long:
                     yield *divmod(key, 1 << 16), hole
 
@@ -115,24 +131,40 @@ class BlackHoles(Struct):
 
 
 def _arrived(traces: Records) -> NDArray[Any]:
-    return _has_receipt(traces, datagram_numbers(traces), -_SETTLED_ROUNDS, _SETTLED_ROUNDS)
+    """Slow code at either end cannot make a datagram look late.
+
+    It has surely left once its sender begins the next, and it has surely not come in a round in
+    which its receiver reads only others.
+    """
+    rounds, is_receipt = traces["round"].astype(np.int64), _is_receipt(traces)
+    came = _next(traces, datagram_numbers(traces), is_receipt, rounds - _SETTLED_ROUNDS)
+    left = _next(traces, _link_numbers(traces), traces["event"] <= SENT, rounds + 1)
+    due = _next(traces, traces["to"].astype(np.int64), is_receipt, left + _LATE_ROUNDS)
+    return np.asarray(came <= np.minimum(due, rounds + _SETTLED_ROUNDS))
 
 
 def _fell_silent(traces: Records) -> NDArray[Any]:
     """Slow code cannot do that to a link for over 10 datagrams, since it skips what it misses."""
-    return ~_has_receipt(traces, _link_numbers(traces), 1, TIMELY_ROUNDS)
+    rounds = traces["round"].astype(np.int64)
+    heard = _next(traces, _link_numbers(traces), _is_receipt(traces), rounds + 1)
+    return np.asarray(heard > rounds + TIMELY_ROUNDS)
 
 
 def _link_numbers(traces: Records) -> NDArray[Any]:
     return np.asarray(traces["to"].astype(np.int64) << 16 | traces["node"])
 
 
-def _has_receipt(traces: Records, numbers: NDArray[Any], first: int, last: int) -> NDArray[Any]:
-    """Whether one of each one's number was received, from so many rounds after it to so many."""
-    keys = numbers << 32 | traces["round"]
-    receipts = np.sort(keys[np.isin(traces["event"], (RECEIVED, PASSED_OVER))])
-    earlier = receipts.searchsorted(keys + first)
-    return np.asarray(earlier < receipts.searchsorted(keys + last, "right"))
+def _is_receipt(traces: Records) -> NDArray[Any]:
+    return np.isin(traces["event"], (RECEIVED, PASSED_OVER))
+
+
+def _next(
+    traces: Records, numbers: NDArray[Any], among: NDArray[Any], since: NDArray[Any]
+) -> NDArray[Any]:
+    """For each trace: the first round from ``since`` on of one of these with the same number."""
+    keys = np.append(np.sort((numbers << 32 | traces["round"])[among]), -1)
+    found = keys[keys[:-1].searchsorted(numbers << 32 | since.clip(0))]
+    return np.where(found >> 32 == numbers, found & 0xFFFFFFFF, NEVER)
 
 
 def _awaited(traces: Records, rounds: int) -> NDArray[Any]:

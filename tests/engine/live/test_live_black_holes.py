@@ -87,10 +87,9 @@ def test_what_the_weather_keeps_back_has_not_left(keys):
     assert not holes(exchange({"at": 100, "until": 200, "nodes": ["isle-0/0"]} | keys))
 
 
-def test_a_stalled_or_slow_receiver_and_a_full_socket_are_not_the_network():
+def test_a_stalled_receiver_and_a_full_socket_are_not_the_network():
     assert not holes(exchange(lost=FAULT, skipped=FAULT))
     assert not holes(exchange(lost=FAULT, full=FAULT))
-    assert not holes(exchange(delay=20))
 
 
 def test_malware_that_stops_its_ears_is_not_the_network(tmp_path):
@@ -140,9 +139,28 @@ def test_a_checkpoint_or_a_resumed_gathering_finds_the_same(taken):
         assert holes(traces, resumed, 50) == [("isle-0/1", "isle-0/0", 100, 200)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only heartbeats show a rate of loss")
-def test_a_lossy_way_to_one_port_is_measured():
-    assert holes(exchange(lost=[at for at in FAULT if at % 5]))
+@pytest.mark.parametrize("block", [7, ROUNDS])
+@pytest.mark.parametrize(("of_five", "spans"), [(4, [(100, 199)]), (2, [(100, 197)]), (1, [])])
+def test_a_lossy_way_to_one_port_is_measured(of_five, spans, block):
+    found = holes(exchange(lost=[at for at in FAULT if at % 5 < of_five]), block=block)
+    assert found == [("isle-0/1", "isle-0/0", *span) for span in spans]
+
+
+@pytest.mark.parametrize("block", [7, ROUNDS])
+@pytest.mark.parametrize(("age", "late"), [(6, False), (7, True), (20, True)])
+def test_so_is_a_slow_one(age, late, block):
+    found = holes(exchange(delay=age), block=block)
+    assert [(to, start <= 1, until) for to, _, start, until in found] == [
+        ("isle-0/1", True, NEVER)
+    ] * late
+
+
+def test_slow_code_at_both_ends_is_not():
+    """The sender takes four rounds for each, and the receiver runs in each tenth."""
+    traces = [(at, LISTENING, 0, 1, 1) for at in range(0, 390, 10)]
+    traces += [(at, SENT - 500, at, 0, 1) for at in range(8, 370, 4)]
+    traces += [((at + 14) // 10 * 10, RECEIVED, at, 0, 1) for at in range(8, 370, 4)]
+    assert not holes(np.array(traces, layouts.TRACE))
 
 
 @pytest.mark.parametrize("block", [1, 7, ROUNDS])

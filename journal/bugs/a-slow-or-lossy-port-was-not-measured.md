@@ -1,0 +1,10 @@
+# Delay or random loss at one port was laid to the controllers
+
+Models that tested runs on several hosts left it as a known issue. Heartbeats have a port of their own. If the network delayed one controller's datagrams, or lost many but never 11 in a row, no fault was measured, and a sound run could be `broken`.
+
+The traces that show a blocked port had all that was needed. A link's datagrams now get the heartbeats' own bounds: over 20 of 100 lost, or over 5 rounds late.
+
+Lateness had been left out since slow code at either end also makes a datagram old, and must excuse nothing. So the delay is not taken from the datagram's age. It has surely left once its sender begins the next one, and it has surely not come in a round in which its receiver reads only others. Only the time between those two counts.
+So a receiver that has read nothing from another host meanwhile proves no delay.
+
+The tests are `test_a_lossy_way_to_one_port_is_measured` and the two after it. An older test had a datagram held for 20 rounds between two nodes that ran every round, called that a slow receiver, and asked for no fault. It is replaced by one in which both ends really are slow.
