@@ -77,3 +77,21 @@ def test_a_promise_that_broke_on_another_island_stays_broken(tmp_path):
     verdict = lose(record(tmp_path / "run", plan), "i", 40)
     assert verdict.exit_code == 1
     assert [one.status for one in verdict.islands] == ["inconclusive", "broken"]
+
+
+@pytest.mark.parametrize(("first", "safe"), [(320, "held"), (520, "broken")])
+def test_a_plant_that_starts_afresh_has_200_rounds_of_start_up_again(still, first, safe):
+    still.set("plant", f"node == 'i/1' and {first} <= round < {first + 200}", voltage=0.9)
+    assert still.judge().promises["safe"] == "broken"
+    still.measure("no_plant", 319, 320, *(f"i/{index}" for index in range(8)), detail="afresh")
+    assert still.judge().promises["safe"] == safe
+
+
+@pytest.mark.parametrize(
+    ("first", "back", "status"), [(290, None, 3), (290, 340, 4), (330, None, 0), (330, 400, 0)]
+)
+def test_a_change_in_a_profile_is_due_like_an_event(tmp_path, first, back, status):
+    series = {"drives": "factor", "nodes": ["i/0"], "rounds": [300, 320, 350]}
+    series["values"] = [1.1, 1.0, 1.0]
+    run = calm(tmp_path / "run", series=[series], expect={"held": ["range"]})
+    assert lose(run, "i", first, back).exit_code == status

@@ -295,7 +295,9 @@ def outside_limits(isle: Island) -> dict[str, np.ndarray]:
     )
     past = isle.grid.past_limits(isle.extremes("voltage")).any(axis=0) & isle.grid.is_bus
     found = {"share": over, "voltage": past}
-    return {what: out & (np.arange(isle.rounds) >= SETTLE)[:, None] for what, out in found.items()}
+    starts = [0, *(fault["until"] or 0 for fault in isle.faults if fault["detail"] == "afresh")]
+    started = ~lately(np.isin(np.arange(isle.rounds), starts), SETTLE - 1)
+    return {what: out & started[:, None] for what, out in found.items()}
 
 
 def unsafe(isle: Island, out: np.ndarray) -> np.ndarray:

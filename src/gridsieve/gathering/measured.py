@@ -16,8 +16,9 @@ from gridsieve.gathering.hits import Deliveries, Signals
 from gridsieve.gathering.silences import HEARTBEAT_ROUNDS, Silence
 from gridsieve.gathering.spans import Span, Spans
 from gridsieve.gathering.witness import Witness, as_faults
-from gridsieve.records.faults import DATAGRAMS, Fault
+from gridsieve.records.faults import AFRESH, DATAGRAMS, Fault
 from gridsieve.records.observations import (
+    Afresh,
     FullSocket,
     NoRig,
     Restarting,
@@ -152,7 +153,10 @@ class _Cell:
         absent = (self._always - plant.logged) | self._without_rig(plant)
         unlogged = Spans(self._gaps.plant[island.name])
         unlogged &= absent.widened(TIMELY_ROUNDS, TIMELY_ROUNDS)
+        starts = (one.round for one in plant.seen[Afresh] if one.node == island.name)
+        reset = Spans((round - 1, round) for round in starts)
         for node in island.nodes:
+            found.faults.extend(as_faults(reset, self._rounds, node, "no_plant", AFRESH))
             if not unlogged and self._homes[node] is plant and not self._gaps.samples.get(node):
                 continue
             apart, unexplained = self._without_plant(node, plant)

@@ -52,7 +52,7 @@ class Coverage:
         calm = chunk.quiet & (chunk.loads.stir <= CALM) & chunk.running.any(axis=1)
         further = {
             "agreement": calm | chunk.broke["agreement"],
-            "safe": chunk.rounds >= QUIET,
+            "safe": chunk.started,
         }
         # The other promises are about each controller, so a round counts by those on record.
         recorded = 1 - chunk.setting.timeline.away[chunk.stretch].mean(axis=1)

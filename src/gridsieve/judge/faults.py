@@ -26,7 +26,7 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.legacy.faults import NO_CORE
-from gridsieve.records.faults import lost_disk
+from gridsieve.records.faults import AFRESH, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 
 _SLOW_DISK_MS = 500.0
@@ -103,6 +103,7 @@ class Faults:
         long = case.syncs[case.syncs["rounds"] > TIMELY]
         marks = np.concatenate([[*self._marks], long["start"], long["until"]])
         self.marks = np.unique(marks[marks < case.rounds].clip(0))
+        self.start_ups = np.unique([0, *(one.until for one in case.faults if one.detail == AFRESH)])
         self.disks = self._disks()
         del self._marks
 

@@ -268,8 +268,9 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     )
     if scenario.expect:
         unrun = {number for number, _ in idle}.union(*(one.unrun for one in outcomes))
+        rows = [one.unrun_row for one in outcomes if one.unrun_row is not None]
         verdict.gate = gate.judge(
-            scenario.expect, scenario, verdict, unrun, run.island_rounds, bool(unseen)
+            scenario.expect, scenario, verdict, unrun, rows, run.island_rounds, bool(unseen)
         )
     return verdict
 

@@ -55,12 +55,14 @@ def judge(
     scenario: Scenario,
     verdict: Verdict,
     unrun: set[int],
+    unrun_rows: list[int],
     ends: Mapping[str, int],
     partial: bool = False,
 ) -> GateResult:
     """A run that the records cannot settle fails only by a promise that surely broke.
 
     ``unrun`` has the events that missed a node or the plant, and the hijacks that never lied.
+    ``unrun_rows`` has rounds in which a profile changed without its plant.
     ``ends`` has the rounds of the islands that were stopped sooner than others.
     A ``partial`` verdict lacks thinned rounds, so most of its figures settle no bound.
     """
@@ -74,6 +76,9 @@ def judge(
         others.append(Expectation("every event is run", found, False))
     elif unrun:
         found = f"{len(unrun)} not run in full, the first being event {min(unrun)}"
+        others.append(Expectation("every event is run", found, False))
+    elif unrun_rows:
+        found = f"a profile's row for round {min(unrun_rows)} had no plant"
         others.append(Expectation("every event is run", found, False))
     for one in others if verdict.inconclusive else ():
         one.met = one.met or None

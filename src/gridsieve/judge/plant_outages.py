@@ -4,7 +4,7 @@ Such rounds are a measured fault, which the controllers are not blamed for. But 
 neither steered nor seen in them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -32,6 +32,20 @@ def unrun_events(setting: Setting) -> set[int]:
         for outage in outages + ([] if hit.event.kind.moves_grid else dead.get(hit.node, []))
         if hit.start in outage or hit.until in outage
     }
+
+
+def unrun_row(setting: Setting) -> int | None:
+    """The first round in which a profile was to change while it had no plant."""
+    outages = _outages(setting, setting.timeline.plantless)
+    return min((at for outage in outages for at in _first_changes(setting, outage)), default=None)
+
+
+def _first_changes(setting: Setting, outage: range) -> Iterator[int]:
+    """Of each profile that has one in these rounds."""
+    for series in setting.case.settings.series:
+        rounds, values = np.frombuffer(series.rounds, np.intc), np.frombuffer(series.values)
+        changes = rounds[np.diff(values, prepend=np.nan) != 0]
+        yield from changes[(outage.start <= changes) & (changes < outage.stop)][:1].tolist()
 
 
 def problems(setting: Setting, liars: Iterable[Liar]) -> list[str]:
@@ -65,4 +79,6 @@ def _of_a_host(setting: Setting, liars: Iterable[Liar]) -> list[str]:
         needs = min(event.at + (PHYSICS if is_open else 1), event.until or NEVER)
         if lost < needs and event.at < case.rounds:
             return [f"{words}, so event {number} ({event.do}) did not test it"]
+    for due in _first_changes(setting, range(lost, case.rounds)):
+        return [f"{words}, so a profile's row for round {due} did not test it"]
     return [f"{words}, so most of its run is untested"] * (case.rounds - lost > max(lost, QUIET))

@@ -28,9 +28,11 @@ KINDS: Final[dict[str, Meaning]] = {
 # The details of a ``skipped`` fault. One without any is a stop by a signal.
 FROZEN: Final = "frozen"
 LATE_START: Final = "late start"
+AFRESH: Final = "afresh"  # of a ``no_plant``: it ends in the first round of a new start-up
 CAUSES: Final = {
     FROZEN: "stood still with its host",
     LATE_START: "started late with its host",
+    AFRESH: "its plant lost its state and started afresh, so 200 more rounds are start-up",
 }
 
 DATAGRAMS: Final = "datagrams"  # the detail of a ``silence`` that the heartbeats do not show

@@ -113,6 +113,10 @@ class Overrun(OfNode, frozen=True):
     excess_ms: float = 0.0
 
 
+class Afresh(OfNode, frozen=True):
+    """The user's own plant had no snapshot, so this round is the first of a new start-up."""
+
+
 class Finished(OfNode, frozen=True):
     """After its own ``Unfinished``."""
 
@@ -299,6 +303,7 @@ Observation = (
     | SlowSync
     | FullSocket
     | NoRig
+    | Afresh
     | Overrun
     | Finished
     | SlowCode

@@ -67,7 +67,6 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
         assert charge in before.values() or charge < before[max(before)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the judge is not told of it")
 def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, write, tmp_path):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = 'plant = "mine.py:SoftStart"\n'
@@ -80,8 +79,9 @@ def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, wr
     part(1, 2).says("started")
     wait_for(lambda: sum(round > last for round in charges(tmp_path)) > 100)
     operator.stop(first.out)
-    first.ends(0, 1, 3)
-    assert first.summary["promises"]["safe"] != "broken"
+    first.ends(0)
+    assert first.summary["promises"]["safe"] == "held"
+    assert any("started afresh" in line for line in first.summary["measured_faults"])
 
 
 def charges(folder) -> dict[int, float]:

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from gridsieve.plugins.plants import CustomModel
-from gridsieve.records.observations import Note, Observation, Snapshot
+from gridsieve.records.observations import Afresh, Note, Observation, Snapshot
 from gridsieve.scenario.model import Scenario
 
 SNAPSHOT_S = 0.1  # less than a segment of the log lasts, so that each has a new one
@@ -37,6 +37,7 @@ class SavedModel(CustomModel):
             self._forgot = False
             words = f"round {round}: the plant of {self.name} gave no snapshot, and starts afresh"
             self._tell(Note(round, words))
+            self._tell(Afresh(round, self.name))
         super().step(round)
         if (now := time.monotonic()) >= self._due:
             self._due = now + SNAPSHOT_S
