@@ -160,11 +160,13 @@ def test_the_status_joining_stops_a_deadline_only_while_a_node_can_be_catching_u
     assert (("caught", "rounds until a sensor is faulty") in broken(run.judge())) == late
 
 
+@pytest.mark.parametrize("policy", ["trim", "screened"])
 @pytest.mark.parametrize("cuts", [[], [event(210, "cut", "i/4", until=240)]])
-def test_a_tap_on_a_cut_link_is_no_ground_for_a_mark(tmp_path, cuts):
-    run = calm(tmp_path / "run", TAP | {"until": 230}, *cuts, rounds=420, network={"loss": 0.05})
+def test_a_tap_that_nothing_passes_is_no_ground_for_a_mark(tmp_path, cuts, policy):
+    tables = {"network": {"loss": 0.05}, "control": {"policy": policy}}
+    run = calm(tmp_path / "run", TAP | {"until": 230}, *cuts, rounds=420, **tables)
     run.mark(260, "i/5", "i/4", "suspect")
-    assert (BLAMED in broken(run.judge())) == bool(cuts)
+    assert (BLAMED in broken(run.judge())) == (bool(cuts) or policy == "screened")
 
 
 @pytest.mark.parametrize("away", [event(40, "cut", "i/0"), event(40, "crash", "i/1")])
@@ -218,8 +220,9 @@ class Rash(Credulous):
     mark, rounds = "hijacked", range(220, 221)
 
 
-def test_a_false_isolation_that_is_reloaded_is_no_new_alarm(tmp_path):
-    restarts = event(240, "crash", "i/1", period=40, duty=0.25)
+@pytest.mark.parametrize("disk", ["keep", "empty"])
+def test_a_false_isolation_that_is_reloaded_is_no_new_alarm(tmp_path, disk):
+    restarts = event(240, "crash", "i/1", period=40, duty=0.25, disk=disk)
     run = calm(tmp_path / "run", restarts, control={"policy": Rash})
     verdict = run.judge()
     assert (verdict.false_isolations, verdict.false_alarms) == (4, 4)
@@ -235,3 +238,10 @@ def test_a_chunks_history_knows_what_a_restarted_node_has_said(tmp_path, monkeyp
     whole = judge_island(case)
     monkeypatch.setattr(chunks, "CELLS", 1)
     assert judge_island(case) == whole
+
+
+@pytest.mark.parametrize(("estimate", "status"), [(0.7, "held"), (0.9, "broken"), (0.2, "broken")])
+def test_a_mended_node_may_follow_only_what_its_sensor_read(tmp_path, estimate, status):
+    run = calm(tmp_path / "run", sensor(250, "current", until=300))
+    run.set("rounds", "node == 'i/0' and round == 330", est_share=estimate)
+    assert run.judge().promises["range"] == status

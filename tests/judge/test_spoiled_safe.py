@@ -223,3 +223,20 @@ def test_an_incident_has_a_cause_if_its_other_rounds_would_break_nothing(still, 
     still.measure("skipped", 290, 340, "i/1")
     still.set("plant", rows("i/1", 300, 339 + uncaused), share=1.1)
     assert cause(still, "i/1", "share") == expected
+
+
+def test_an_overload_explains_a_sag_but_no_swell(tmp_path):
+    run = calm(tmp_path / "run", rounds=300, isle=island("i", 4, load_kw=48))
+    for voltage, expected in ((0.94, "overload"), (1.06, None)):
+        run.set("plant", rows("i/1", 220, 260), voltage=voltage)
+        assert cause(run, "i/1", "voltage") == expected
+
+
+def test_converters_that_cannot_move_at_all_have_no_overload(tmp_path):
+    isle = island("i", 4, load_kw=1)
+    for bus in isle["buses"][1:]:
+        bus |= {"min_kw": 0, "max_kw": 0}
+    fault = event(100, "sensor", "i/0", sensor="current", fault="dead")
+    run = calm(tmp_path / "run", fault, rounds=300, isle=isle)
+    run.set("plant", rows("i/1", 220, 260), voltage=1.06)
+    assert cause(run, "i/1", "voltage") == "held"

@@ -120,6 +120,7 @@ def test_liars_that_share_no_line_with_a_node_explain_no_mark_on_it(still, round
 
 @pytest.mark.parametrize(("round", "blamed"), [(300, False), (305, True)])
 def test_a_tap_explains_no_mark_once_its_link_is_silent(still, round, blamed):
+    still.plan(lambda plan: setattr(plan.control, "policy", "trim"))  # which takes his values
     still.add_event(250, "intercept", links=[("i/0", "i/1")], share=0.2)
     still.add_event(300, "link", links=[("i/0", "i/1")], until=315, loss=1.0)
     still.mark(round, "i/1", "i/0", "suspect")

@@ -74,26 +74,21 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
     figures["filled"].append([mask.sum() for mask in filled])
     figures["late"].append(isle.tables["rounds"]["late_ms"].to_numpy().astype(np.float32))
     figures["false"] += {(row["observer"], row["subject"]) for row in false_isolations(isle)}
-    settled, tapped = ~lately(~isle.healthy, SETTLE + 60), lately(isle.tapped, SETTLE)
-    isolated, last_said = set(), {}
-    for row in sorted(isle.verdicts, key=lambda row: row["round"]):
+    settled, tapped = ~lately(~isle.healthy, SETTLE + 60), lately(isle.deceived, SETTLE)
+    isolated = set()  # each lasts until one of the two is reinstated
+    for row in isle.verdicts:
         r, i, j = row["round"], row["i"], row["j"]
-        before, last_said[i, j] = last_said.get((i, j), 0), r
-        if row["verdict"] == "hijacked" and isle.honest[r, [i, j]].all():
-            crashed = any(who == i and before <= down <= r for who, down, _ in isle.crashes)
-            if (i, j) in isolated and crashed:
-                figures["alarms"].append(False)  # it may only have reloaded that
-                continue
-            isolated.add((i, j))
-        elif row["verdict"] == "trusted":
-            isolated.discard((i, j))
-        if row["verdict"] not in ("trusted", "stale") and isle.healthy[r, [i, j]].all():
+        if row["verdict"] == "hijacked" and isle.healthy[r, [i, j]].all():
+            orders = (one for one in isle.of("reinstate") if one["i"] in (i, j))
+            isolated.add((i, j, sum(one["round"] <= r for one in orders)))
+        if row["verdict"] in ("suspect", "faulty") and isle.healthy[r, [i, j]].all():
             figures["alarms"].append(
                 settled[r, j]
                 and isle.assumed_mended[r]
                 and not tapped[r, j, i]
                 and seen_healthy(isle, r, i, j)
             )
+    figures["alarms"] += [True] * len(isolated)
     for lie in isle.of("hijack"):
         j, start = lie["i"], lie["first_lie"]
         if start is None or start >= isle.rounds:
@@ -179,8 +174,9 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
         elif said[key] is None or not least <= said[key] <= most:
             yield f"summary says {key} = {said[key]}, the tables {least} to {most}"
     listed = {(row["node"], row["what"], row["round"]) for row in summary["incidents"]}
-    if odd := listed ^ set(figures["incidents"]):
-        yield f"{len(odd)} incidents are in the summary or the tables alone, such as {min(odd)}"
+    odd, unlisted = listed ^ set(figures["incidents"]), summary.get("unlisted_incidents", 0)
+    if odd & listed or len(odd) != unlisted:
+        yield f"{len(odd)} incidents are in the summary or the tables alone: {sorted(odd)[:1]}"
 
 
 def examine(isle: Island) -> tuple[dict[str, list], dict[str, list]]:

@@ -163,6 +163,18 @@ class Island:
         self._follow_links()
         self._find_pieces()
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
+        self.grid.find_stir(self.quiet & ~lately(self._had_to_shed(), SETTLE))
+
+    def _had_to_shed(self) -> np.ndarray:
+        """When a relay's bus was near its threshold, and the controllers could not help that."""
+        grid = self.grid
+        able = self.whole & (self.healthy & self.commits).all(axis=1) & grid.bears(grid.stated_load)
+        back = lately(np.diff(grid.shed.astype(int), axis=0, prepend=0) < 0, 50) & ~grid.shed
+        stiffness = ~grid.at_limit(self.column["share"])[1] @ (grid.rating / grid.sheet["droop"])
+        droop = (grid.stated_load * back).sum(axis=1) / stiffness.clip(1e-9)
+        sag = 1 - self.column["voltage"][:, grid.converts].mean(axis=1)
+        theirs = able * (sag - sag.clip(0, droop.clip(0)))
+        return (self.voltage + theirs[:, None] < grid.shed_below + 0.01).any(axis=1)
 
     def _read(self, name: str, names: list[str]) -> None:
         """Each column of a long table by round and node, with NaN where there is none."""
@@ -306,6 +318,8 @@ class Island:
                 timely[fault["round"] : max(last, 0), fault["i"], fault["j"]] = False
         timely |= ~self.honest[:, :, None]  # a liar can date its messages
         self.audible = self.linked & self.alive[:, :, None] & (loss < 1) & timely
+        self.deceived = self.tapped & lately(self.audible, int(self.flight.max(initial=0)) + 1)
+        self.deceived &= self.scenario["control"]["policy"] != "screened"
 
     def _find_pieces(self) -> None:
         """Label the healthy pieces, and mark the rounds inside the promises' assumptions."""

@@ -98,6 +98,8 @@ class Grid:
         floor, self.ceiling = np.clip(limits, -1.5, 1.5) * (self.converts & ~self.tripped)
         self.floor = np.minimum(floor, self.ceiling)
         self.tracks = stated("mppt", False)[:n] > 0
+        self.shed_below, self.shed = stated("shed_below", -np.inf), np.zeros(self.load.shape, bool)
+        self.stated_load, self._stated = self.load, self.moving
         if (folder.path / "equipment.parquet").exists():
             self._equip(pq.read_table(folder.path / "equipment.parquet").to_pandas())
 
@@ -122,8 +124,8 @@ class Grid:
         limited = rows["max_share"].notna().to_numpy()
         self.floor[*cells[:, limited]] = rows["min_share"][limited]
         self.ceiling[*cells[:, limited]] = rows["max_share"][limited]
-        shed = np.s_[:, *cells[:, rows["shed"] > 0]]
-        self.parts[shed] = self.parts[shed].clip(max=0)
+        self.shed[*cells[:, rows["shed"] > 0]] = True
+        self.parts[:, self.shed] = self.parts[:, self.shed].clip(max=0)
         self.load = self.parts.sum(axis=0)
 
     def _follow(self, folder, series: dict) -> tuple[np.ndarray, np.ndarray]:
@@ -140,22 +142,33 @@ class Grid:
         """The loads' currents by round and bus, at these voltages."""
         return self.parts[0] / voltage + self.parts[1] + self.parts[2] * voltage
 
-    @cached_property
+    @property
     def moving(self) -> np.ndarray:
         """Loads, and limits within the rating, over the smallest rating."""
         limits = np.clip([self.floor, self.ceiling], -1, 1) * self.rating
         return np.c_[self.load, *limits] / self.rating[self.converts].min()
 
-    @cached_property
-    def stir(self) -> np.ndarray:
-        moving = window(self.moving)
-        return (moving.max() - moving.min()).max(axis=1).to_numpy()
+    def find_stir(self, left_alone: np.ndarray) -> None:
+        """In those rounds, unless the scenario stirs, a value counts only beyond its own range."""
+
+        def widest(values: np.ndarray) -> np.ndarray:
+            return (window(values).max() - window(values).min()).max(axis=1).to_numpy()
+
+        now = self.moving
+        before = np.r_[now[:1], now[:-1]]
+        beyond = now - now.clip(window(before).min().to_numpy(), window(before).max().to_numpy())
+        answers = (left_alone & (widest(self._stated) <= 0.01))[:, None]
+        answers = answers & (now != self._stated).any(axis=0)
+        self.stir = widest(np.where(answers, beyond, now - before).cumsum(axis=0)).round(12)
 
     @cached_property
     def bearable(self) -> np.ndarray:
+        return self.bears(self.load)
+
+    def bears(self, load: np.ndarray) -> np.ndarray:
         """Whether the total load is within 0.9 of what the converters can give or take."""
         take, give = np.clip([self.floor, self.ceiling], -1, 1) @ self.rating
-        total = self.load.sum(axis=1)
+        total = load.sum(axis=1)
         return (total <= 0.9 * give + 1e-9) & (total >= 0.9 * take - 1e-9)
 
     def at_limit(self, share: np.ndarray, within: float = STEP) -> tuple[np.ndarray, np.ndarray]:

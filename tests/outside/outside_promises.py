@@ -70,7 +70,7 @@ def mended(isle: Island, sensed: list[np.ndarray]) -> Iterator[np.ndarray]:
 
 
 def in_range(isle: Island) -> Iterator[str]:
-    judged = isle.honest & ~lately(~isle.sound, 60) & isle.assumed_for_range[:, None]
+    judged = isle.healthy & isle.assumed_for_range[:, None]
     for _, back in spans(~isle.assumed_for_range):
         if back < isle.rounds:
             judged[back:] &= np.arange(isle.rounds - back)[:, None] >= news(isle, back)
@@ -82,7 +82,11 @@ def in_range(isle: Island) -> Iterator[str]:
         sensed = [isle.column[f"sensed_{name}"]]
         if name == "share":
             sensed = [np.where(isle.grid.converts, sensed[0], np.nan), isle.column["asked_share"]]
-        followed = mended(isle, sensed)
+        followed = [*mended(isle, sensed)]
+        for own in map(window, sensed):
+            followed += [
+                np.where(lately(~isle.sound, 60), end, np.nan) for end in (own.min(), own.max())
+            ]
         sensed = np.hstack([np.where(isle.healthy, values, np.nan) for values in sensed])
         low = window(np.fmin.reduce(sensed, axis=1)).min().to_numpy()
         high = window(np.fmax.reduce(sensed, axis=1)).max().to_numpy()
@@ -255,7 +259,7 @@ def stale(isle: Island) -> Iterator[str]:
     innocent, heard = ~lately(~isle.healthy, SETTLE), lately(isle.audible, 10)
     passes = isle.connects | isle.tapped.transpose(0, 2, 1)  # a tap delays nothing on the way back
     rough = lately(~(passes & (isle.loss == 0) & (isle.flight == 0)), 20)
-    tapped = lately(isle.tapped, SETTLE)  # then it is not only late, unless nothing comes
+    tapped = lately(isle.deceived, SETTLE)  # then it is not only late, unless nothing comes
     misled = lately(~isle.assumed_mended, 10)
     for row in isle.verdicts:
         r, i, j, mark = row["round"], row["i"], row["j"], row["verdict"]

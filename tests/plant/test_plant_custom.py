@@ -290,15 +290,24 @@ CAPACITOR = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    "plant", [{"dynamics": True}, pytest.param({"plant": Wrapped}, marks=CAPACITOR)]
-)
-def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
+def ringing(tmp_path, plant):
     buses = [{"name": name, "rating_kw": 50, "load_kw": 5} for name in "ab"]
     buses.append({"name": "drive", "load_kw": 30, "capacitance_mf": 1})
     lines = [{"from": "a", "to": "b", "ohm": 0.03}]
     lines.append({"from": "b", "to": "drive", "ohm": 0.05, "inductance_uh": 500})
     island = {"name": "isle", "buses": buses, "lines": lines, "links": [["a", "b"]]} | plant
     scenario = scenarios.from_dict({"rounds": 300, "island": [island]})
-    run = gridsieve.run(scenario, tmp_path / "o", engine="virtual")
-    assert run.verdict.promises["agreement"] == "broken"
+    return gridsieve.run(scenario, tmp_path / "o", engine="virtual").verdict
+
+
+@pytest.mark.parametrize(
+    "plant", [{"dynamics": True}, pytest.param({"plant": Wrapped}, marks=CAPACITOR)]
+)
+def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
+    assert ringing(tmp_path, plant).promises["agreement"] == "broken"
+
+
+def test_its_lines_are_not_called_weak_for_that(tmp_path):
+    verdict = ringing(tmp_path, {"plant": Wrapped})
+    assert verdict.promises["safe"] == "broken" and verdict.promises["agreement"] != "held"
+    assert {one.cause for one in verdict.incidents}.isdisjoint({"weak_lines", "overload"})

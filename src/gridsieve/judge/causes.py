@@ -12,13 +12,12 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
+from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, STEP_ROUNDS, Array
 from gridsieve.judge.verdict import Cause
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 _FULL = 0.95  # of the limit on shares
 _STEP = 0.05  # of the smallest rating
-_STEP_ROUNDS = 3
 _FLOW_PASSES = 6
 _BISECTIONS = 20
 _DROOP_PASSES = 60
@@ -52,7 +51,7 @@ class Causes:
 
     def of_shares(self) -> Array:
         """For each share: the first cause that applies, as an index, or -1."""
-        return self._first(self._held(self._share < 0), False)
+        return self._first(self._share > 0, self._held(self._share < 0), False)
 
     def of_voltages(self) -> Array:
         """The same for each bus's voltage."""
@@ -60,23 +59,31 @@ class Causes:
         own = self._held(chunk.voltage[rows] < 1)
         helpless = np.asarray(own.all(axis=1))
         if helpless.any():  # a collapse of the controllers' making also leaves all at their limits
-            helpless &= ~self.free.any(axis=1) | self._overloads(self._others_on_droop)
+            flow = self._others_on_droop
+            helpless &= ~self.free.any(axis=1) | self._lacks(flow) | self._exceeds(flow)
         held = np.repeat(helpless[:, None], len(self._grid.names), axis=1)
         held[:, : self.free.shape[1]] |= own
         apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
         spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
-        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0))
+        unseen = apart[:, None] & (spare @ self._grid.beside.T == 0)
+        return self._first(chunk.bus_voltage[rows] < 1, held, unseen)
 
     @cached_property
     def overload(self) -> Array:
-        return self._in_both_flows(self._overloads)
+        return np.asarray(np.logical_or(*self._overloads))
 
-    def _overloads(self, flow: LoadFlow) -> Array:
-        full = _FULL * self._limits.share
-        most = (np.minimum(self._ceiling, full) * self._free_kw).sum(axis=1)
-        least = (np.maximum(self._floor, -full) * self._free_kw).sum(axis=1)
-        result: Array = (flow.demand_kw >= most - _ROUNDING) | (flow.demand_kw <= least + _ROUNDING)
-        return result
+    @cached_property
+    def _overloads(self) -> tuple[Array, Array]:
+        """Where the free converters have too much to give, and where too much to take."""
+        return self._in_both_flows(self._lacks), self._in_both_flows(self._exceeds)
+
+    def _lacks(self, flow: LoadFlow) -> Array:
+        most = np.minimum(self._ceiling, _FULL * self._limits.share) * self._free_kw
+        return np.asarray(flow.demand_kw >= most.sum(axis=1) - _ROUNDING)
+
+    def _exceeds(self, flow: LoadFlow) -> Array:
+        least = np.maximum(self._floor, -_FULL * self._limits.share) * self._free_kw
+        return np.asarray(flow.demand_kw <= least.sum(axis=1) + _ROUNDING)
 
     @cached_property
     def weak_lines(self) -> Array:
@@ -179,8 +186,8 @@ class Causes:
             if hit.event.do in ("trip", "line") or hit.event.traits.drives
             for at in (hit.start, hit.until)
         ]
-        jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
-        result: Array = (jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP))[self._rows]
+        jolted = windows.lately(np.isin(chunk.rounds, jolts), STEP_ROUNDS)
+        result: Array = (jolted | (chunk.loads.moved(STEP_ROUNDS) > _STEP))[self._rows]
         return result
 
     def _held(self, should_give_more: Array) -> Array:
@@ -188,8 +195,12 @@ class Causes:
         result: Array = ~self.free | np.where(should_give_more, at_ceiling, at_floor)
         return result
 
-    def _first(self, held: Array, unseen: Array | bool) -> Array:
-        masks = self.overload[:, None], held, unseen, self.weak_lines[:, None], self._step[:, None]
+    def _first(self, is_short: Array, held: Array, unseen: Array | bool) -> Array:
+        """An overload needs a converter that can move, and explains nothing the other way."""
+        lack, surplus = (rounds[:, None] for rounds in self._overloads)
+        can_move = (self.free & (self._floor < self._ceiling)).any(axis=1, keepdims=True)
+        overload = np.where(is_short, lack, surplus) & can_move
+        masks = overload, held, unseen, self.weak_lines[:, None], self._step[:, None]
         return np.select(np.broadcast_arrays(*masks), range(len(CAUSES)), -1)
 
 

@@ -196,18 +196,19 @@ def test_hosts_stay_while_a_long_log_is_fetched_from_another(part, write, tmp_pa
 
 
 @pytest.mark.parametrize("count", [2, 3])
-def test_a_host_that_never_comes_back_is_lost_and_its_event_not_exercised(part, write, count):
+def test_a_host_that_never_comes_back_is_lost_and_leaves_its_hijack_untested(part, write, count):
     write(scenario(260, hijack(220, "isle-0/1")))
     commands = [part(index, count, *SPREAD, "--wait", 9) for index in range(count)]
     first = commands[0]
     first.reach(60)
     killed = commands[1].kill(first)
     shutil.rmtree(commands[1].out)
-    first.ends(0)
+    first.ends(3)
     assert [host["lost"] for host in first.manifest["hosts"]] == [False, True, False][:count]
     (lost,) = first.faults("lost", node="isle-0/1")
     assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
-    assert first.summary["promises"]["caught"] == "not_exercised" and not first.rows("events")
+    (reason,) = first.summary["inconclusive"]
+    assert reason.startswith("event 0 (hijack of isle-0/1) never") and not first.rows("events")
     assert "host 1 (127.0.0.2)" in first.text
 
 

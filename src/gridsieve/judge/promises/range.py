@@ -48,6 +48,16 @@ def _outside(estimates: Array, low: Array, high: Array) -> Array:
     return result
 
 
+def _sensed(chunk: Chunk, what: str) -> list[Array]:
+    """By round and node, whether it was healthy or not."""
+    if what == "voltage":
+        return [chunk.sensed_voltage]
+    return [
+        np.where(chunk.setting.grid.is_converter, chunk.sensed_share, np.nan),
+        chunk.asked_share,
+    ]
+
+
 def _inside(setting: Setting) -> Array:
     """By stretch: whether this promise's assumptions hold."""
     result: Array = ~setting.left["neighbors"] & ~setting.left["healthy_majority"]
@@ -138,21 +148,22 @@ class Range(Check):
         self._news = _news(self.setting)
 
     def see(self, chunk: Chunk) -> None:
-        bound = chunk.healthy & chunk.active & ~self.timeline.mending[chunk.stretch]
+        bound = chunk.healthy & chunk.active
         bound &= ~windows.lately(self.timeline.thinned[chunk.stretch], WINDOW)[:, None]
+        settled = bound & ~self.timeline.mending[chunk.stretch]
         voltages = np.where(chunk.healthy, chunk.sensed_voltage, np.nan)
         shares = np.where(
             chunk.healthy & self.setting.grid.is_converter, chunk.sensed_share, np.nan
         )
         if not np.isnan(chunk.asked_share).all():
-            shares = np.hstack([shares, self._asked(chunk, bound)])
+            shares = np.hstack([shares, self._asked(chunk, settled)])
         for what, reported, sent, sensed in (
             ("voltage", chunk.est_voltage, chunk.sent_voltage, _extremes(voltages)),
             ("share", chunk.est_share, chunk.sent_share, _extremes(shares)),
         ):
             self._judge(chunk, what, bound, reported, sensed)
             # Neighbors take no estimates from a node that reports none.
-            taken = np.where(bound & ~np.isnan(reported), sent, np.nan)
+            taken = np.where(settled & ~np.isnan(reported), sent, np.nan)
             self._measure(chunk, "sent", np.hstack(_extremes(taken)), _over(sensed, WINDOW))
 
     def _measure(self, chunk: Chunk, name: str, values: Array, honest: tuple[Array, Array]) -> None:
@@ -185,7 +196,8 @@ class Range(Check):
             describe,
             self._exceptions(chunk, what, estimates, low, high),
         )
-        furthest = np.hstack(_extremes(estimates))
+        settled = np.where(self.timeline.mending[chunk.stretch], np.nan, estimates)
+        furthest = np.hstack(_extremes(settled))
         for name, window in (("window_200", WINDOW), ("window_50", SHORT_WINDOW)):
             self._measure(chunk, name, furthest, _over(sensed, window))
 
@@ -195,6 +207,12 @@ class Range(Check):
         yield "just_inside", chunk.rounds[:, None] < self._news[chunk.stretch]
         low, high = self._with_mended(chunk, what, low, high)
         yield "mended_readings", _outside(estimates, low, high) <= TOLERANCE
+        for values in _sensed(chunk, what):
+            least, most = _over((values, values), WINDOW)
+            mending = self.timeline.mending[chunk.stretch]
+            low = np.fmin(low, np.where(mending, least, np.nan))
+            high = np.fmax(high, np.where(mending, most, np.nan))
+        yield "own_readings", _outside(estimates, low, high) <= TOLERANCE
         if what != "voltage":
             return
         # With a compromised node about, one that lacks a majority may lean toward nominal.
@@ -211,10 +229,6 @@ class Range(Check):
         It has what was sensed until the island came inside, by nodes that are healthy now. A node
         has it only until the news can have crossed its piece.
         """
-        sensed = [chunk.sensed_voltage]
-        if what == "share":
-            converters = np.where(self.setting.grid.is_converter, chunk.sensed_share, np.nan)
-            sensed = [converters, chunk.asked_share]
         inside, rounds = _inside(self.setting)[chunk.stretch], chunk.rounds[:, None]
         for came in chunk.rounds[1:][inside[1:] & ~inside[:-1]]:
             since = self.timeline.during(came, min(came + WINDOW, chunk.stop - 1))
@@ -224,7 +238,7 @@ class Range(Check):
             longest = np.maximum.accumulate(crossings)
             lasts = rounds < came + longest.take(chunk.stretch - since.start, axis=0, mode="clip")
             counts = chunk.healthy & (rounds >= came)
-            for values in sensed:
+            for values in _sensed(chunk, what):
                 honest = np.where(chunk.honest & (rounds < came), values, np.nan)
                 ends = [np.where(counts, end, np.nan) for end in _over((honest, honest), WINDOW)]
                 least, most = (np.where(lasts, end, np.nan) for end in _extremes(np.hstack(ends)))

@@ -33,6 +33,7 @@ class Stale(Check):
         super().__init__(setting)
         self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
         self.false_alarms = 0
+        self._alarms: set[tuple[int, int, int]] = set()
 
     def learn(self) -> None:
         case = self.setting.case
@@ -61,8 +62,8 @@ class Stale(Check):
                 name = self.names[subject]
                 words = f"it marked {name}, which is honest, hijacked"
                 healthy = chunk.healthy[round - chunk.first]
-                is_new = not self._is_reloaded(chunk, round, observer, subject)
-                self.false_alarms += bool(is_new and healthy[observer] and healthy[subject])
+                if healthy[observer] and healthy[subject]:
+                    self._count_once(round, observer, subject)
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
@@ -70,12 +71,12 @@ class Stale(Check):
                 _FALSE_ISOLATION, round, self.names[observer], words, name, definite=True
             )
 
-    def _is_reloaded(self, chunk: Chunk, round: int, observer: int, subject: int) -> bool:
-        """Whether a false isolation that has been counted is a new life's first word on a node."""
-        if (observer, subject) not in self.falsely_isolated:
-            return False
-        row, edge = round - chunk.first, self.graph.edge[observer, subject]
-        return bool(chunk.restarted[row, observer] or chunk.unsaid[row - 1, edge])
+    def _count_once(self, round: int, observer: int, subject: int) -> None:
+        """Only a reinstatement ends an isolation, so until then it is the same alarm."""
+        orders = self.setting.faults.reinstated
+        ended = sum(at <= round for at in orders[observer] + orders[subject])
+        self.false_alarms += (observer, subject, ended) not in self._alarms
+        self._alarms.add((observer, subject, ended))
 
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
@@ -171,9 +172,10 @@ class Stale(Check):
 
 
 def _tapped(chunk: Chunk) -> Array:
-    """The edges on which a man in the middle has a timely message to alter."""
+    """The edges on which a man in the middle alters a timely message that may be taken."""
     timeline = chunk.setting.timeline
     is_open = chunk.rounds[:, None] <= timeline.heard_until[chunk.stretch]
+    is_open &= chunk.setting.case.settings.control.policy != "screened"
     result: Array = timeline.altered[chunk.stretch] & is_open
     return result
 
