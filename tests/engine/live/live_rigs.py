@@ -145,7 +145,7 @@ class Command:
         assert self.process.returncode in due, self.text
         reasons = self.summary["inconclusive"]
         assert bool(reasons) == bool(self.process.returncode), self.text
-        assert all("was away for good" in one or "the outage of" in one for one in reasons), reasons
+        assert all("was away for good" in one or "the node away" in one for one in reasons), reasons
 
     def _is_untested(self, island: str, lost: int) -> bool:
         """By "A host that stays away" in docs/verify.md, if all events are lasting hijacks."""
