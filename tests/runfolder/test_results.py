@@ -128,3 +128,19 @@ def test_a_page_is_renewed_when_one_island_has_been_gathered(frames, shell):
     assert "cannot be replaced" not in shell("gather", "run", "--island", "b").stdout
     page = (out / "report.html").read_text()
     assert "<h1>Inconclusive" not in page and re.findall(r'data-number="(\d)"', page) == ["1"]
+
+
+def test_a_new_folder_gets_the_outside_faults_of_its_parts(frames, shell):
+    without_tables(frames, shell)
+    shell("gather", "run", "--island", "a")
+    shell("verify", "run", "--outside", fault(shell, "a/1"), expect=3)
+    shell("gather", "new", "run", "--no-report")
+    assert [one["nodes"] for one in summary(shell.folder / "new")["outside"]] == [["a/1"]]
+
+
+def test_compare_has_the_figures_of_a_live_runs_thinned_rounds(frames, shell):
+    out = without_tables(frames, shell, Thinned(300, 700, 0))
+    shell("gather", "run", "--no-report")
+    peak = summary(out)["harm"]["share_max"]
+    assert api.open_run(out).verdict.harm.share_max < peak
+    assert api.compare(out, out, workers=1).runs[0].harm.share_max == peak

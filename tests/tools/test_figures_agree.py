@@ -212,3 +212,16 @@ def test_a_later_faults_mark_detects_no_attack():
     quiet = hijack("stealth", until=300, options={"timing": "steady", "readings": "edge"})
     dead = {"at": 450, "do": "sensor", "nodes": ["a/2"], "sensor": "voltage", "fault": "dead"}
     assert measure(run(site(quiet, dead))).delays == [None]
+
+
+def test_thinning_makes_up_no_reading_that_a_faulty_node_sent(tmp_path):
+    def sent(name, **more):
+        bias = {"do": "sensor", "nodes": ["a/2"], "sensor": "current", "fault": "bias", "size": 0.4}
+        events = bias | {"at": 500}, {"at": 2200, "do": "load", "island": "a", "scale": 2.0}
+        island = {"dynamics": True, "load": 0.3}
+        export(run(site(*events, rounds=5000, island=island, **more)).folder, tmp_path / name)
+        rows = pd.read_parquet(tmp_path / name / "labelled.parquet").query("node == 'a/2'")
+        return rows.set_index("round").sent_sensed_share
+
+    whole, thinned = sent("whole"), sent("thinned", disk_budget_gb=1e-4)
+    assert len(thinned) < len(whole) and (whole - thinned).abs().max() == 0

@@ -204,6 +204,7 @@ def gather(
     With --hosts, the records come from the machines of the run.
     """
     from gridsieve.gathering import gather
+    from gridsieve.judge import outside
 
     early = _Early(folder)
     verdicts = Verdicts(
@@ -223,6 +224,7 @@ def gather(
             info = gather.gather(
                 folder, parts, islands=verdicts.islands, workers=workers, note=terminal.note
             )
+            outside.keep([fault for part in parts for fault in outside.stored(part)], folder)
         except (KeyboardInterrupt, OSError) as error:
             raise _with_advice(error, folder) from None
         if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run

@@ -17,6 +17,7 @@ from gridsieve.judge.verdict import OutsideFault
 from gridsieve.records.info import HostRecord, RunInfo
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place, parse_toml, read_text
+from gridsieve.system import folders
 
 FILE_NAME = "outside.toml"
 _UNIX_SLACK_S = 1.0
@@ -42,6 +43,13 @@ def read(path: Path) -> list[OutsideFault]:
 def stored(folder: Path) -> list[OutsideFault]:
     path = folder / FILE_NAME
     return read(path) if path.exists() else []
+
+
+def keep(faults: list[OutsideFault], folder: Path, *, sync: bool = True) -> None:
+    """Add those that the folder lacks."""
+    kept = stored(folder)
+    if new := [one for at, one in enumerate(faults) if one not in [*kept, *faults[:at]]]:
+        folders.replace(folder / FILE_NAME, encode([*kept, *new]), sync=sync)
 
 
 def encode(faults: list[OutsideFault]) -> bytes:

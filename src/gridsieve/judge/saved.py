@@ -10,7 +10,6 @@ from gridsieve.judge import outside
 from gridsieve.judge.verdict import Verdict
 from gridsieve.records.info import as_json
 from gridsieve.runfolder import names, results
-from gridsieve.system import folders
 
 _NEVER_CHANGED_BY_THINNING = (
     *("name", "seed", "rounds_run", "verifiable"),
@@ -23,11 +22,9 @@ def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> list[Path]:
 
     Returns where the old verdict is, if it cannot be made again.
     """
-    stored = outside.stored(folder)
-    if any(fault not in verdict.outside for fault in stored):
+    if any(fault not in verdict.outside for fault in outside.stored(folder)):
         raise InputError(f"{folder}: it has outside faults that this verdict lacks. Open it again")
-    if any(fault not in stored for fault in verdict.outside):
-        folders.replace(folder / outside.FILE_NAME, outside.encode(verdict.outside), sync=sync)
+    outside.keep(verdict.outside, folder, sync=sync)
     old = _read(folder)
     return results.publish(
         folder / names.SUMMARY,

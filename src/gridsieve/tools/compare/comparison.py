@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from gridsieve import api
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.judge import hosts, words
+from gridsieve.judge import hosts, saved, words
 from gridsieve.judge.case import Case
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import PROMISES, Harm, Verdict
@@ -195,6 +195,7 @@ def _broken(verdict: Verdict, ran: dict[str, Array]) -> set[str]:
 def _write(
     runs: list[api.Run], titles: list[str], notes: list[str], folder: Path, workers: int | None
 ) -> Comparison:
+    runs = [api.Run(run.folder, saved.fullest(run.verdict, run.folder)) for run in runs]
     archives = [Archive(run.folder) for run in runs]
     if not (pairs := shifts.paired(*runs)):
         raise InputError("no island ran in both runs")

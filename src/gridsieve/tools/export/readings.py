@@ -31,6 +31,7 @@ class Readings:
         faulted = {node for node, hit in hits if hit.event.do == "sensor"} | {*dict(self._actuated)}
         self._sites = commission.sites(case.settings, case.island) if faulted else []
         self._sensors = {node: Sensors(self._sites[node]) for node in faulted}
+        self._unfollowed: set[int] = set()  # what these believe may date from a thinned round
 
     def of(self, chunk: Chunk) -> tuple[Array, Array]:
         """Voltages and shares in the new rounds. NaN where none was sent, or none is known."""
@@ -50,6 +51,7 @@ class Readings:
         for node, hit in self._actuated:  # its controller knows only the setpoint that it gave
             false = np.flatnonzero((chunk.rounds >= hit.start) & (chunk.rounds < hit.until))
             told[false, node] = np.nan_to_num(chunk.setpoint[(false - 1).clip(0), node], nan=1.0)
+        thinned = chunk.setting.timeline.thinned[chunk.stretch[chunk.new]]
         for node in self._sensors:
             for new, row in enumerate(rows[:, node].tolist()):
                 if (chunk.start + new, node) in restarts:
@@ -57,7 +59,11 @@ class Readings:
                 sensors = self._sensors[node]
                 if sampled[new, node] and chunk.first + row > sensors.round:
                     sensors.sense(_sample(chunk, (row, node), len(sensors.lines), told, swings))
-                if doubted[new, node] and sensors.faulty:
+                if thinned[new]:
+                    self._unfollowed.add(node)
+                elif sampled[new, node] and not doubted[new, node] and not sensors.faulty:
+                    self._unfollowed.discard(node)
+                if doubted[new, node] and sensors.faulty and node not in self._unfollowed:
                     voltage[new, node], share[new, node] = sensors.voltage, sensors.share
         return voltage, share
 
