@@ -170,3 +170,13 @@ def test_an_added_island_is_judged_by_todays_rules(logs, shell, monkeypatch):
         sealed(shell.folder / "run", logs[0] + logs[1])
     shell("gather", "run", "--no-tables", "--no-report", expect=0)
     shell("gather", "run", "--island", "b", "--no-report", expect=1)
+
+
+def test_nor_do_the_hosts_take_tables_from_a_folder_without_its_manifest(logs, hosts, shell):
+    shutil.rmtree(far := shell.folder / "far/host-1")
+    save(far, until_the_cut(logs[1]))
+    gather(out := save(shell.folder / "run", logs[0] + until_the_cut(logs[1])), sync=False)
+    before = rows(out, "plant")
+    (out / "manifest.sha256").unlink()
+    shell("gather", "run", *hosts, "--island", "a", expect=3)
+    assert set(rows(out, "plant")) == set(before)

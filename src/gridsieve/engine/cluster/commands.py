@@ -190,7 +190,7 @@ def _consult(
     """
     info, held = saved_info(out), partial(_holdings, judges)
     if not manifest.listed(out) or (info and info.absent and _is_open(info, held().values())):
-        if info and info.absent and verdicts.islands is not None:  # a new verdict needs new tables
+        if info and info.rounds_run and verdicts.islands is not None:  # its tables are made anew
             made = (name for host in info.hosts for name in host.islands if name not in info.absent)
             verdicts.islands += made
         others = [one for one in here if one != out]
