@@ -20,7 +20,8 @@ from typing import Any, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import imports
-from gridsieve.plugins.loading import START_S, files, load, specs
+from gridsieve.plugins.identity import Stamps
+from gridsieve.plugins.loading import KEPT, START_S, files, load, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import processes, workers
@@ -95,9 +96,28 @@ def share(spec: str) -> bool:
             inherited = helper.call(_locked)
             is_shared = helper.call(_survives_a_fork, spec) or helper.call(_locked) - inherited
             if not is_shared and _loads_again(spec):
+                _keep(spec, helper.call(_being_read))
                 return False
         load(spec, object)
     return True
+
+
+def _keep(spec: str, data: list[str]) -> None:
+    """Have later forks load a file as it is now, and with these data and its modules unchanged."""
+    path = Path(spec.rpartition(":")[0]).resolve()
+    text = path.read_bytes()
+    stamps = Stamps([*data, *map(str, imports.local_imports(path).values())])
+
+    def kept() -> bytes:
+        stamps.require()
+        return text
+
+    KEPT[path] = kept
+
+
+def _being_read() -> list[str]:
+    held = (one for one in _held() if one.is_symlink() and not one.lstat().st_mode & stat.S_IWUSR)
+    return [file for file in map(os.readlink, held) if not file.startswith(imports.THE_MACHINES)]
 
 
 def _locked() -> set[Path]:

@@ -2,20 +2,27 @@
 
 import hashlib
 import os
+import re
 import stat
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from glob import glob
 from pathlib import Path
 
+from gridsieve.errors import SimulatorError
 from gridsieve.plugins import opens
 from gridsieve.plugins.loading import files, specs
 from gridsieve.scenario.model import Scenario
 
+_CODE = re.compile(r"\.(py|sh|js|lua|pl|rb|jl|jar|wasm|elf|so)$")
+
 
 def named_files(scenario: Scenario) -> dict[str, str]:
     """A digest for each word of a command or an option that names a file, for a run's mark."""
-    copies = {word: file_digests(paths).values() for word, paths in named_paths(scenario).items()}
+    copies = {}
+    for word, paths in named_paths(scenario).items():
+        edits = [log for one in paths if os.path.isfile(log := f"{one}-wal")]  # of SQLite
+        copies[word] = file_digests([*paths, *filter(os.path.getsize, edits)]).values()
     return {word: " ".join(dict.fromkeys(found)) for word, found in copies.items() if found}
 
 
@@ -71,6 +78,25 @@ def named_paths(scenario: Scenario) -> dict[str, list[str]]:
         for word in _option_words(scenario):
             found[word] = [os.path.join(folder, word) for folder in places]
     return found
+
+
+class Stamps:
+    """Some files as they are now. A restart that read others would mix two versions in one run."""
+
+    def __init__(self, paths: Iterable[str]) -> None:
+        self._stamps = {path: (_versions([path]), file_digests([path])) for path in paths}
+
+    @classmethod
+    def of_programs(cls, scenario: Scenario) -> "Stamps":
+        """Any other file in a command may be its output."""
+        scripts = filter(_CODE.search, _program_paths(scenario))
+        return cls({*(program.command[0] for program in scenario.programs), *scripts})
+
+    def require(self, only: list[str] | None = None) -> None:
+        for path, (version, digest) in self._stamps.items():
+            is_touched = (only is None or path in only) and _versions([path]) != version
+            if is_touched and file_digests([path]) != digest:
+                raise SimulatorError(f"{path} has changed since the run began")
 
 
 def program_digests(scenario: Scenario) -> dict[str, str]:

@@ -21,7 +21,7 @@ from gridsieve.plugins.identity import file_digests
 _INSTALLED = {"site-packages", "dist-packages"}
 _EDITS_PATH = re.compile(rb"sys\.path|from sys import|addsitedir")
 _STANDARD = Path(os.__file__).parent
-_THE_MACHINES = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/", f"{_STANDARD}/"
+THE_MACHINES = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/lib", "/usr/share/", f"{_STANDARD}/"
 
 
 def is_local(name: str, file: object) -> bool:
@@ -103,7 +103,7 @@ def witnessed(scratch: Path, has_files: bool) -> Iterator[dict[str, str]]:
                     note(Path(str(spec.origin)).absolute())
 
         def see(path: str, is_output: bool) -> None:
-            is_new = (path, is_output) not in seen and not path.startswith(_THE_MACHINES)
+            is_new = (path, is_output) not in seen and not path.startswith(THE_MACHINES)
             if is_new and opens.is_by_a_plug_in() and (is_output or is_local("", path)):
                 seen.add((path, is_output))
                 note(Path(path), is_output)

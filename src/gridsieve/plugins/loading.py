@@ -3,6 +3,7 @@
 import hashlib
 import sys
 import traceback
+from collections.abc import Callable
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
@@ -23,6 +24,8 @@ T = TypeVar("T")
 
 MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
+
+KEPT: dict[Path, Callable[[], bytes]] = {}  # gives a file's text as it was when the run began
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -85,7 +88,7 @@ def _given(spec: str) -> type:
 
 def _defined(spec: str) -> type:
     file, _, name = spec.rpartition(":")
-    if not Path(file).is_file():
+    if not (Path(file).is_file() or Path(file).resolve() in KEPT):
         raise InputError(f"plug-in {spec}: there is no file {file}")
     if file.endswith(FMU_SUFFIX):
         return _unit(spec, Path(file))
@@ -114,5 +117,5 @@ def _run(path: Path) -> dict[str, Any]:
     module = ModuleType(f"{MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
-    exec(compile(path.read_bytes(), path, "exec"), vars(module))
+    exec(compile(KEPT.get(path, path.read_bytes)(), path, "exec"), vars(module))
     return vars(module)

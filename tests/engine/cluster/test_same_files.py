@@ -1,13 +1,15 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
 import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
-from gridsieve.plugins.identity import Writes
+from gridsieve.plugins.identity import Writes, named_files
 
 pytestmark = pytest.mark.serial
 
@@ -109,3 +111,16 @@ def test_an_unchanged_file_that_is_open_for_reading_is_data(tmp_path, monkeypatc
     writes = Writes(scenarios.loads(scenario(20) + control))
     with table.open(mode):
         assert writes.found([os.getpid()]) == ({"table.db"} if is_output else set())
+
+
+def test_an_edit_that_is_still_in_sqlites_log_counts(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "mine.py").touch()
+    given = scenarios.loads(scenario(20) + '[control]\npolicy = "mine.py:Mine"\noptions.g = "g.db"')
+    with closing(sqlite3.connect("g.db", isolation_level=None)) as editor:
+        editor.execute("pragma journal_mode = wal")
+        before = named_files(given)
+        editor.execute("select * from sqlite_master")
+        assert named_files(given) == before
+        editor.execute("create table gains (x)")
+        assert named_files(given) != before

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, NamedTuple
 if TYPE_CHECKING:
     from gridsieve.control.site import Site
     from gridsieve.control.wire.keys import Keys
+    from gridsieve.plugins.identity import Stamps
     from gridsieve.scenario.model import Event, Scenario
 
 
@@ -21,6 +22,7 @@ class Kit(NamedTuple):
     orders: list[tuple[int, bytes]]  # the island's reinstatements, by rising round
     event_numbers: list[int]  # the indexes that the island's events have in the whole run
     far_slots: int = 0  # a bit for each neighbor that runs on another host
+    builds: Stamps | None = None  # of the programs, as the run began
 
     def events(self) -> list[Event]:
         """The events that name this node."""

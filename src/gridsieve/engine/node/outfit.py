@@ -6,6 +6,7 @@ from gridsieve import commission
 from gridsieve.commission import keying
 from gridsieve.control.wire.keys import Keys
 from gridsieve.engine.node.kit import Kit
+from gridsieve.plugins.identity import Stamps
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario import Scenario, split
 from gridsieve.scenario.model import Island
@@ -13,7 +14,9 @@ from gridsieve.scenario.model import Island
 __all__ = ["add_public_keys", "kits", "split"]
 
 
-def kits(part: Scenario, secret: bytes, numbers: list[int] | None = None) -> list[Kit]:
+def kits(
+    part: Scenario, secret: bytes, numbers: list[int] | None = None, builds: Stamps | None = None
+) -> list[Kit]:
     """A kit for each controller of one of the scenarios that ``split`` gives.
 
     ``numbers`` are its ``event_numbers``, if it has been split from a larger one.
@@ -43,6 +46,7 @@ def kits(part: Scenario, secret: bytes, numbers: list[int] | None = None) -> lis
                 for at, subject in orders  # all of them: a liar could keep one from the others
             ],
             event_numbers=numbers,
+            builds=builds,
         )
         for index, neighbors in enumerate(island.neighbors())
     ]

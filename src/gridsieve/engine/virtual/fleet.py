@@ -19,6 +19,7 @@ from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
+from gridsieve.plugins.identity import Stamps
 from gridsieve.records import log
 from gridsieve.records.mark import Mark
 from gridsieve.runfolder import manifest
@@ -71,6 +72,7 @@ def run(
         foreign,
         build,
         tap,
+        Stamps.of_programs(scenario),
     )
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))

@@ -1,0 +1,50 @@
+"""One run tests one version of the user's code, whatever is saved or built meanwhile."""
+
+import pytest
+
+RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 320
+CRASH = "--set", 'event=[{at=270,until=290,do="crash",nodes=["isle/1"]}]'
+POLICY = """
+import sys; sys.path.insert(0, ".")
+import gains
+from gridsieve.control.screened import Screened
+WEIGHTS = open("weights")
+
+class Mine(Screened):
+    def prepare(self, own, message):
+        if own.round > 5 and self.site.index == 0 and self.options:
+            open(self.options.pop("edited"), "ab", 0).write(b"\\nassert False")
+        super().prepare(own, message)
+"""
+PROGRAM = """#!/bin/sh
+read _; echo ready
+while read round _ now _; do
+    [ $round = 5 ] && {{ {deed}; }}
+    echo $round $now
+done
+"""
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize(("edited", "status"), [("mine.py", 0), ("gains.py", 3), ("weights", 3)])
+def test_a_restart_loads_the_first_version_or_ends_the_run(shell, edited, status):
+    for name, text in {"mine.py": POLICY, "gains.py": "", "weights": ""}.items():
+        (shell.folder / name).write_text(text)
+    options = "--policy", "mine.py:Mine", "--set", f"control.options.edited={edited}"
+    said = shell(*RUN, *CRASH, *options, expect=status).stderr
+    assert (f"{edited} has changed since the run began" in said) == bool(status)
+
+
+@pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
+@pytest.mark.parametrize(
+    ("deed", "status"),
+    [("(cat fw.sh; echo) > new; mv new fw.sh", 3), ("touch fw.sh; echo > log", 0)],
+    ids=["rebuilt", "touched"],
+)
+def test_no_restart_runs_another_build_of_a_program(shell, engine, deed, status):
+    (shell.folder / "fw.sh").write_text(PROGRAM.format(deed=deed))
+    (shell.folder / "log").write_text("earlier")
+    program = "--set", 'program=[{nodes=["isle/1"],command=["sh","fw.sh","log"]}]'
+    with shell.start(*RUN, *CRASH, *program, "--engine", engine) as run:
+        said = run.communicate()[1]
+    assert (run.returncode == 3, "fw.sh has changed since" in said) == (bool(status),) * 2
