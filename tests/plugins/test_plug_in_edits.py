@@ -4,11 +4,13 @@ import pytest
 
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 320
 CRASH = "--set", 'event=[{at=270,until=290,do="crash",nodes=["isle/1"]}]'
+EARLY_CRASH = "--set", CRASH[1].replace("at=270,until=290", "at=30,until=50")
 POLICY = """
-import sys; sys.path.insert(0, ".")
+import sys, threading; sys.path.insert(0, ".")
 import gains
 from gridsieve.control.screened import Screened
 WEIGHTS = open("weights")
+threading.Thread(target=threading.Event().wait, daemon=True).start()
 
 class Mine(Screened):
     def prepare(self, own, message):
@@ -45,6 +47,6 @@ def test_no_restart_runs_another_build_of_a_program(shell, engine, deed, status)
     (shell.folder / "fw.sh").write_text(PROGRAM.format(deed=deed))
     (shell.folder / "log").write_text("earlier")
     program = "--set", 'program=[{nodes=["isle/1"],command=["sh","fw.sh","log"]}]'
-    with shell.start(*RUN, *CRASH, *program, "--engine", engine) as run:
+    with shell.start(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", engine) as run:
         said = run.communicate()[1]
     assert (run.returncode == 3, "fw.sh has changed since" in said) == (bool(status),) * 2

@@ -44,6 +44,11 @@ HOLDINGS = {
         "FILE, READ = open(__file__), []",
         "READ.append(FILE.read()); assert READ[0]",
     ),
+    "parquet": (
+        "import pandas as pd; T = f't{os.getpid()}'; pd.DataFrame({'a': [1]}).to_parquet(T)\n"
+        "pd.read_parquet(T)",
+        "assert len(pd.read_parquet(T))",
+    ),
     "thread": (
         "POOL = ThreadPoolExecutor(1); POOL.submit(int).result()",
         "POOL.submit(int).result(10)",
@@ -90,11 +95,14 @@ def test_so_has_each_run_of_a_sweep(shell, held):
     [
         "import pandas",
         "LOG = open('log', 'w')",
+        "DATA = open(__file__)",
+        "import pandas as pd; pd.DataFrame(dict(a=[1])).to_parquet('t'); pd.read_parquet('t')",
+        f"LOG = open('log', 'w'); {HOLDINGS['thread'][0]}",
         "import socket; SERVER = socket.create_server(('127.0.0.1', {port}))",
         "import fcntl; LOCK = open('lock', 'a+'); fcntl.flock(LOCK, fcntl.LOCK_EX)",
         "import fcntl; LOCK = open('lock', 'a+'); fcntl.lockf(LOCK, fcntl.LOCK_EX)",
     ],
-    ids=["library", "log", "port", "flock", "lockf"],
+    ids=["library", "log", "data", "parquet", "log and thread", "port", "flock", "lockf"],
 )
 def test_live_controllers_share_one_load_of_a_file_where_they_can_or_must(shell, top):
     top = top.format(port=free_port()) + "; LOADER = os.getpid()"
@@ -111,6 +119,12 @@ def test_one_files_lock_does_not_take_another_files_threads(shell):
     island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
     (shell.folder / "two.toml").write_text(island.format("locks") + island.format("mine"))
     shell("run", "two.toml", "--out", "o", "--no-report", "--rounds", 40)
+
+
+def test_a_sweep_keeps_no_lock_between_its_runs(shell):
+    top = "import fcntl; LOCK = open('lock', 'a'); fcntl.flock(LOCK, fcntl.LOCK_EX)"
+    write(shell, top + "; LOADER = os.getpid()", "assert LOADER == os.getpid()")
+    shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", 2, "--workers", 1, "--no-figures")
 
 
 def first_draws(shell, top: str) -> set[str]:
@@ -241,7 +255,7 @@ def test_an_attack_cannot_reach_another_nodes_key(shell):
 @pytest.mark.serial
 @pytest.mark.parametrize("crashes", [CRASH, pytest.param(TWICE, marks=TOO_SOON)])
 def test_a_restart_in_strict_time_does_not_wait_for_a_slow_file_to_load(shell, crashes):
-    write(shell, top="import time; DATA = open(__file__); time.sleep(3)")
+    write(shell, top=f"import time; {HOLDINGS['thread'][0]}; time.sleep(3)")
     shell(*RUN, *crashes, "--slowdown", 1)
     rounds = gridsieve.open_run(shell.folder / "o").frame("rounds")
     assert len(rounds.query("node == 'isle/1' and round >= 60"))

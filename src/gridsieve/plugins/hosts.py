@@ -24,12 +24,13 @@ from gridsieve.plugins.identity import Stamps
 from gridsieve.plugins.loading import KEPT, START_S, files, load, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
-from gridsieve.system import processes, workers
+from gridsieve.system import kernel, processes, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
 
 _ALLOCATOR_THREAD = b"jemalloc_bg_thd\n"  # importing PyArrow, or pandas, starts one
+_ARROWS_READERS = {"pyarrow.parquet", "pyarrow.csv", "pyarrow.feather"}
 
 
 class _Process:
@@ -89,13 +90,13 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
 def share(spec: str) -> bool:
     """Load a file for all later forks of this process. False if each must load it for itself.
 
-    Each cannot, if it takes something that only one process can have, such as a port or a lock.
+    Each cannot, if it takes something that only one process can have, such as a port.
     """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(be_silent) as helper:
-            inherited = helper.call(_locked)
-            is_shared = helper.call(_survives_a_fork, spec) or helper.call(_locked) - inherited
-            if not is_shared and _loads_again(spec):
+            inherited = helper.call(_exclusive)
+            is_shared = helper.call(_survives_a_fork, spec, True)
+            if not (is_shared or helper.call(_exclusive) - inherited) and _loads_again(spec):
                 _keep(spec, helper.call(_being_read))
                 return False
         load(spec, object)
@@ -116,18 +117,18 @@ def _keep(spec: str, data: list[str]) -> None:
 
 
 def _being_read() -> list[str]:
-    held = (one for one in _held() if one.is_symlink() and not one.lstat().st_mode & stat.S_IWUSR)
-    return [file for file in map(os.readlink, held) if not file.startswith(imports.THE_MACHINES)]
+    read = (os.readlink(f"/proc/self/fd/{one}") for one in kernel.read_files())
+    return [file for file in read if not file.startswith(imports.THE_MACHINES)]
 
 
-def _locked() -> set[Path]:
-    """The descriptors with an exclusive lock, for which a second load may wait without end."""
-    found = set()
-    for entry in Path("/proc/self/fdinfo").iterdir():
-        with suppress(OSError):  # it has just been closed
-            if re.search(rb"\nlock:.* WRITE ", entry.read_bytes()):
-                found.add(entry)
-    return found
+def _exclusive() -> set[int]:
+    """The descriptors of files that a second load may wait for without end, or may empty."""
+    modes = {one: flags & (os.O_WRONLY | os.O_APPEND) for one, flags in kernel.open_files().items()}
+    return {one for one, mode in modes.items() if mode == os.O_WRONLY or _is_locked(one)}
+
+
+def _is_locked(descriptor: int) -> bool:
+    return bool(re.search(r"lock:.* WRITE ", Path(f"/proc/self/fdinfo/{descriptor}").read_text()))
 
 
 def _loads_again(spec: str) -> bool:
@@ -144,12 +145,12 @@ def be_silent() -> None:
         setattr(sys, name, os.fdopen(null, "w"))
 
 
-def _survives_a_fork(spec: str) -> bool:
+def _survives_a_fork(spec: str, is_live: bool = False) -> bool:
     """Load it. Forks would share their place in the files that it reads, and lack its threads."""
-    before = _held()
+    before = _held(is_live)
     load(spec, object)
     gc.collect()
-    return _held() <= before
+    return _held(is_live) <= before
 
 
 def _serves_many_runs(spec: str) -> bool:
@@ -161,7 +162,8 @@ def _serves_many_runs(spec: str) -> bool:
         seed(*given, **named)
 
     random.seed = noted
-    survives = _survives_a_fork(spec)
+    inherited = _exclusive()
+    survives = _survives_a_fork(spec) and not any(map(_is_locked, _exclusive() - inherited))
     return survives and not (calls or any(hasattr(type(one), "shuffle") for one in _globals(spec)))
 
 
@@ -177,15 +179,24 @@ def _globals(spec: str) -> list[object]:
     return list(getattr(sys.modules.get(load(spec, object).__module__), "__dict__", {}).values())
 
 
-def _held() -> set[Path]:
-    """Forks can all write to one log, and an allocator looks after its own threads."""
-    held = {Path.cwd()}
+def _held(is_live: bool) -> set[Path]:
+    """Forks can all write to one log, and an allocator looks after its own threads.
+
+    A live worker also opens anew the files that are only read. PyArrow's readers start their
+    threads again, which cannot be told from other native ones that have no name.
+    """
+    held, harmless = {Path.cwd()}, {_ALLOCATOR_THREAD}
+    if is_live and not _ARROWS_READERS.isdisjoint(sys.modules):
+        harmless.add(Path("/proc/self/comm").read_bytes())
+    reopened = kernel.read_files() if is_live else []
+    pythons = {thread.native_id for thread in threading.enumerate()}
     for entry in [*Path("/proc/self/fd").iterdir(), *Path("/proc/self/task").iterdir()]:
         with suppress(OSError):  # it has just been closed, or has ended
             if entry.is_symlink():
-                matters = bool(entry.lstat().st_mode & stat.S_IRUSR)
+                matters = entry.lstat().st_mode & stat.S_IRUSR and int(entry.name) not in reopened
             else:
-                matters = (entry / "comm").read_bytes() != _ALLOCATOR_THREAD
+                name = (entry / "comm").read_bytes()
+                matters = int(entry.name) in pythons or name not in harmless
             if matters:
                 held.add(entry)
     return held

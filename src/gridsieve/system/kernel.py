@@ -1,5 +1,6 @@
 """What the kernel says of a child or a socket, and a child's first steps."""
 
+import fcntl
 import os
 import resource
 import time
@@ -119,6 +120,24 @@ def sleeps() -> int:
 def _stat(folder: str) -> list[bytes]:
     with open(f"{folder}/stat", "rb", 0) as file:
         return file.read(4096).rpartition(b")")[2].split()
+
+
+def open_files() -> dict[int, int]:
+    """The flags of each of the ``open_descriptors`` that is of a regular file."""
+    regular = (one for one in open_descriptors() if os.path.isfile(f"/proc/self/fd/{one}"))
+    return {one: fcntl.fcntl(one, fcntl.F_GETFL) for one in regular}
+
+
+def read_files() -> list[int]:
+    return [one for one, flags in open_files().items() if flags & os.O_ACCMODE == os.O_RDONLY]
+
+
+def unshare_places() -> None:
+    """Give a fork its own place in each file that it only reads."""
+    for shared in read_files():
+        with suppress(OSError), open(f"/proc/self/fd/{shared}", "rb", 0) as own:
+            own.seek(os.lseek(shared, 0, os.SEEK_CUR))
+            os.dup2(own.fileno(), shared, os.get_inheritable(shared))
 
 
 def open_descriptors() -> set[int]:

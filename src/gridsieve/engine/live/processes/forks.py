@@ -40,6 +40,8 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
         config: _Config = pickle.loads(os.pread(plan.configs, *child.config))
         pipes = [*birth.pipes.near_ends, *birth.pipes.far_ends] if birth.pipes else []
         kernel.close_all_but([child.socket, birth.gate, *plan.shared.descriptors(), *kept, *pipes])
+        if child.customized:
+            kernel.unshare_places()
         gc.enable()
         config.run(birth, plan.shared)
         while True:
