@@ -254,3 +254,17 @@ def test_but_times_of_several_zones_are_not(site):
     with pytest.raises(InputError, match="several zones"):
         site.day(table("time,shop", times), **KW)
     assert site.day(table("time,shop", times), **KW, time_format="%Y-%m-%d %H:%M%z") == DAY
+
+
+@pytest.mark.parametrize("date", ["", "3/22/2026 ", "Mar 22 2026 "])
+@pytest.mark.parametrize(
+    "clock", ["{1}:00\u202f{2}M", "{1}:00 {2}.m.", "{1}:00 {2}.\xa0m.", "{}h00"]
+)
+def test_a_clock_is_read_as_each_locale_writes_it(site, date, clock):
+    hours = (clock.format(hour, hour % 12 or 12, "AP"[hour // 12]) for hour in range(10, 14))
+    assert site.day(table("time,shop", "|".join(date + one for one in hours)), **KW) == DAY
+
+
+def test_times_that_a_spreadsheet_has_rounded_together_are_refused(site):
+    with pytest.raises(InputError, match="rounded by a spreadsheet"):
+        site.day(table("time,shop", "1.77241E+09|1.77241E+09|1.77242E+09|1.77242E+09"), **KW)

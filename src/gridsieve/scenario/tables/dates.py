@@ -25,7 +25,7 @@ _FRACTION = re.compile(r"^[\d-]{8,10}\D\d\d(:?\d\d)?[.,]")  # 08.15, which ISO t
 _SPAN = re.compile(r"(?P<date>.*?)(?P<start>{0}) ?[-\u2013] ?(?P<end>{0})".format(r"\d\d?(:\d\d)+"))
 _DAY_MINUTES = 1440
 _CLOCK = re.compile(
-    r"(?<!\d)\d\d?:\d\d(:\d\d)?(?:([.,])\d+)?(?:( ?)[aApP][mM]\b)?"
+    r"(?<!\d)\d\d?([:h])\d\d(:\d\d)?(?:([.,])\d+)?(?:(\s?)[aApP](?:\.\s?[mM]\.|[mM]\b))?"
     r"(?:( ?(?:UTC|GMT)?)(?:Z\b|[+-]\d\d:?\d\d)|( )[A-Z]{3,5}\b)?"
 )
 _WHOLE_DATES = ("dmY", "mdY", "Ymd", "dmy", "mdy", "ymd", "dbY", "bdY", "Ybd", "dby", "bdy", "ybd")
@@ -94,13 +94,13 @@ def _shaped(text: str) -> Iterator[str]:
 
 
 def _clock_format(clock: re.Match[str]) -> str:
-    seconds, mark, half, offset, name = clock.groups()
+    colon, seconds, mark, half, offset, name = clock.groups()
     is_alone = clock[0] == clock.string.strip() and half is offset is name is None
     if mark and not seconds and is_alone:  # a spreadsheet's mm:ss.0
         return f"%M:%S{mark}%f"
     parts = [(seconds and ":", "%S"), (mark, "%f"), (half, "%p"), (offset, "%z"), (name, "%Z")]
     rest = "".join(joint + field for joint, field in parts if joint is not None)
-    return f"{'%H' if half is None else '%I'}:%M{rest}"
+    return f"{'%H' if half is None else '%I'}{colon}%M{rest}"
 
 
 def _month(word: str) -> str | None:
@@ -142,6 +142,8 @@ def _moment(format: str | None, text: str) -> datetime | None:
 
 def _for_strptime(format: str, text: str, year: int) -> tuple[str, str]:
     """The same format and time, without what `strptime` would refuse or misread."""
+    if "%p" in format:
+        text = re.sub(r"(?i)(?<![a-z])([ap])\.\s?m\.", r"\1m", text)
     if name := zone_name(format, text):
         text = "UTC".join(text.rsplit(name, 1))
     if re.search("%[aAbB]", format):  # it knows only English

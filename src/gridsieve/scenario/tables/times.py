@@ -28,7 +28,7 @@ _KEYLESS_UNIT = re.compile(r"(?i)half|quarter|week(?!day)|month|year")
 _CLOCK = re.compile(r"(?:(\d{1,6}) days?,? \+?)?(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:[.,]\d+)?))?")
 _DATE_DIGITS = re.compile(r"((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(\d\d){0,3})")
 # Any other format is only offered: a bare number may be no hour or month, and a word may matter.
-_PLAIN_FORMAT = re.compile(r"(?!.*(%m %[dYy]|%[dYy] %m))(%H:?%M|%[^H]|\W|T|UTC|GMT|at|de|Uhr)*")
+_PLAIN_FORMAT = re.compile(r"(?!.*(%m %[dYy]|%[dYy] %m))(%H[:h]?%M|%[^H]|\W|T|UTC|GMT|at|de|Uhr)*")
 _DAYLIGHT_SAVING = (  # a zone for each of the widely used rules
     *("Europe/Oslo", "Europe/London", "Europe/Helsinki"),
     *("America/New_York", "Australia/Sydney", "Pacific/Auckland"),
@@ -229,6 +229,8 @@ class Times:
 
     def _check_equal(self, rows: Sequence[int], equal: list[int]) -> None:
         """Of rows with one time the last counts, unless the time may not be all that parts them."""
+        if re.fullmatch(r"\d[.,]\d{1,5}E\+\d\d", self.texts[rows[equal[0]]]):
+            raise self.doubt("rounded by a spreadsheet; save them with all of their digits")
         zones = [self._zone] if self._zone else [*map(ZoneInfo, _DAYLIGHT_SAVING)]
         for at in equal if self.kind == "date" and not self._yearless else ():
             moment = self._moment(self.texts[rows[at]])
