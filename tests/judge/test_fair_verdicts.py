@@ -10,6 +10,7 @@ from judge_spoiling import pair
 from judge_streaming import streamed
 
 from gridsieve import scenario
+from gridsieve.control.screened import Screened
 from gridsieve.judge import chunks
 from gridsieve.judge.island import judge_island
 from gridsieve.judge.setting import Setting
@@ -176,15 +177,48 @@ def test_a_burst_that_never_arrived_is_not_timed(tmp_path, away):
     assert run.judge().isolation_rounds.max == 1
 
 
-@pytest.mark.parametrize("dynamics", [False, True])
-def test_a_relay_that_its_own_load_opens_again_is_not_the_controllers_doing(tmp_path, dynamics):
-    isle = island("i", 4, load_kw=8) | {"dynamics": dynamics}
-    relay = {"shed_below": 0.97, "shed_after_ms": 10, "reconnect_after_ms": 1500}
+def with_a_pump(**relay):
+    isle = island("i", 4, load_kw=8)
     isle["buses"].append({"name": "pump", "load_kw": 120} | relay)
     isle["lines"] += [{"from": "pump", "to": end, "ohm": 0.02} for end in "02"]
-    run = calm(tmp_path / "run", rounds=800, isle=isle)
+    return isle
+
+
+@pytest.mark.parametrize("dynamics", [False, True])
+def test_a_relay_that_its_own_load_opens_again_is_not_the_controllers_doing(tmp_path, dynamics):
+    isle = with_a_pump(shed_below=0.97, shed_after_ms=10, reconnect_after_ms=1500)
+    run = calm(tmp_path / "run", rounds=800, isle=isle | {"dynamics": dynamics})
     assert run.read("equipment").query("bus == 'i/pump'").shed.diff().abs().sum() > 8
     assert run.judge().promises["agreement"] != "broken"
+
+
+class Hesitant(Screened):
+    """Steers only once a sag has lasted for over 50 rounds."""
+
+    patience, sagged = 52, 0
+
+    def steer(self, own, message):
+        if self.sagged > self.patience:
+            return super().steer(own, message)
+        self.sagged = (self.sagged + 1) * (message.voltage < 0.985)
+        return own.setpoint
+
+
+class Idle(Hesitant):
+    patience = NEVER
+
+
+def test_such_a_relay_hides_whether_a_controller_would_ever_end_the_sag(tmp_path):
+    def world(policy, **relay):
+        path, control = tmp_path / f"{policy.__name__}{len(relay)}", {"policy": policy}
+        return calm(path, rounds=300, isle=with_a_pump(load_kw=40, **relay), control=control)
+
+    sound, faulty = (world(one).judge().promises["agreement"] for one in (Hesitant, Idle))
+    assert (sound, faulty) == ("held", "broken")
+    relay = {"shed_below": 0.98, "shed_after_ms": 500, "reconnect_after_ms": 500}
+    sound, faulty = (world(one, **relay) for one in (Hesitant, Idle))
+    assert sound.read("plant").equals(faulty.read("plant"))
+    assert sound.judge().promises["agreement"] == "not_exercised"
 
 
 @pytest.mark.parametrize("period", [10, 40])
