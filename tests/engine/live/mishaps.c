@@ -3,6 +3,7 @@
  *   FIREWALL   none does at the port that the file holds
  *   LOSSY      two in five of those are lost
  *   SLOW_WAY   each takes one of the milliseconds that the file lists, in turn
+ *   ONE_PORT   those two happen only at the port that the file holds
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
  *   BAD_DISK   a sync of a log fails
  */
@@ -21,18 +22,11 @@
 
 static int on(const char *name) { return access(getenv(name), F_OK) == 0; }
 
-static int is_far(int descriptor, const struct sockaddr_in *far) {
-    struct sockaddr_in near;
-    socklen_t size = sizeof near;
-    getsockname(descriptor, (struct sockaddr *)&near, &size);
-    return near.sin_addr.s_addr != far->sin_addr.s_addr;
-}
-
-static int is_walled_off(int descriptor) {
+static int is_at(const char *name, int descriptor) {
     struct sockaddr_in near;
     socklen_t size = sizeof near;
     int port = 0;
-    FILE *file = on("FIREWALL") ? fopen(getenv("FIREWALL"), "r") : NULL;
+    FILE *file = on(name) ? fopen(getenv(name), "r") : NULL;
     if (file == NULL) return 0;
     int is_known = fscanf(file, "%d", &port) == 1;
     fclose(file);
@@ -40,9 +34,17 @@ static int is_walled_off(int descriptor) {
     return is_known && ntohs(near.sin_port) == port;
 }
 
+static int is_far(int descriptor, const struct sockaddr_in *far) {
+    struct sockaddr_in near;
+    socklen_t size = sizeof near;
+    if (on("ONE_PORT") && !is_at("ONE_PORT", descriptor)) return 0;
+    getsockname(descriptor, (struct sockaddr *)&near, &size);
+    return near.sin_addr.s_addr != far->sin_addr.s_addr;
+}
+
 static int lost(int descriptor, const struct sockaddr_in *far) {
     return is_far(descriptor, far) &&
-           (on("CUT") || is_walled_off(descriptor) || (on("LOSSY") && rand() % 5 < 2));
+           (on("CUT") || is_at("FIREWALL", descriptor) || (on("LOSSY") && rand() % 5 < 2));
 }
 
 #define MOST_HELD 256

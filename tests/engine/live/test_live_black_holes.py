@@ -204,3 +204,18 @@ def test_no_slowdown_is_advised_for_a_plant_that_no_setpoint_reaches(part, write
     part(1, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
     first.ends(3)
     assert "the way between hosts to its plant" in first.text and "--slowdown" not in first.text
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("mishap", ["lossy", "slow_way"])
+def test_so_is_loss_or_delay_at_that_port_alone(start, write, mishaps, mishap):
+    write(scenario(300))
+    port = free_port()
+    mishaps.one_port.write_text(str(port + 1))
+    getattr(mishaps, mishap).write_text("300")
+    options = "--spread", "--hosts", ",".join(NAMES[:2]), "--port", port, "--host-index"
+    first = start("host0", *options, 0)
+    start("host1", *options, 1, env=mishaps.env())
+    first.ends(0)
+    assert first.faults("silence", node="isle-0/0", peer="isle-0/1", detail="datagrams")
+    assert not first.faults("silence", node="isle-0/3", detail="datagrams")
