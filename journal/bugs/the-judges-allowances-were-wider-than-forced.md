@@ -29,7 +29,7 @@ Its liars replay what their nodes did in the other world.
 
 Some are still allowed, and were not shown to be forced:
 
-- `range` rests while the news of a mended sensor travels, and for 60 rounds at that sensor's node. The two worlds were run only for a cut.
+- `range` rests while the news of a mended sensor travels. The two worlds were run only for a cut. That sensor's own node [is judged now](a-mended-node-was-not-judged-at-all.md).
 - In a live run a neighbor has 20 more rounds to hear of an isolation. Each end may skip 10 unrecorded, but the neighbor's gap matters only if it then restarts.
 - A holding node has 20 rounds to commit its first setpoint once its disk recovers. The controller tries again every few rounds, and another could try in each.
 - Two syncs are allowed where a write is under way. A store with two files might need only one.

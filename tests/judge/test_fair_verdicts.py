@@ -279,3 +279,18 @@ def test_a_mended_node_may_follow_only_what_its_sensor_read(tmp_path, estimate, 
     run = calm(tmp_path / "run", sensor(250, "current", until=300))
     run.set("rounds", "node == 'i/0' and round == 330", est_share=estimate)
     assert run.judge().promises["range"] == status
+
+
+@pytest.mark.parametrize(
+    ("down", "round", "status"), [(3, 300, "broken"), (3, 299, "held"), (2, 300, "held")]
+)
+def test_liars_that_are_all_long_down_make_no_majority(tmp_path, down, round, status):
+    gang = "i/0", "i/1", "i/2"
+    events = (
+        event(50, "hijack", *gang, attack="spoof", share=0.1),
+        event(100, "crash", *gang[:down]),
+    )
+    run = calm(tmp_path / "run", *events, rounds=320, isle=island("i", 6, reach=1))
+    assert run.judge().promises["range"] == "held"
+    run.set("rounds", f"node == 'i/4' and round == {round}", est_share=1.4)
+    assert run.judge().promises["range"] == status

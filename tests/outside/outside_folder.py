@@ -347,6 +347,10 @@ class Island:
         crowded = ((~self.healthy).astype(int) @ self.linked > self.f) & self.healthy
         self.robust = is_robust(self.linked, self.f)
         mostly_healthy = self.healthy.mean(axis=1) > 0.5
+        dormant = np.zeros_like(self.alive)
+        for event in self.of("crash", "pause"):
+            dormant[event["round"] + SETTLE : event["until"], event["i"]] = True
+        mostly_healthy |= (self.healthy | dormant).all(axis=1)
         self.assumed_for_range = ~crowded.any(axis=1) & (self.robust | mostly_healthy)
         self.majority = 2 * self.size > len(self.nodes)
         self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8

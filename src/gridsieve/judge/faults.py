@@ -59,6 +59,7 @@ class Faults:
     On nodes:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
       ordered                     its reinstatement has reached only some nodes, if any
+      dormant                     it has been stopped for a whole window of `range`
       slanders                    hijacked by an attack that may accuse an honest node
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
@@ -165,6 +166,8 @@ class Faults:
                     start = min(start, until - 1)  # a late kill once left it no round
                     self.restarts.append(Restart(until, node, event.disk in ("keep", "unsynced")))
                 self._add("stopped", start, until, node)
+                if start + QUIET < until:
+                    self._add("dormant", start + QUIET, until, node)
             case "disk" if event.fault == "full":
                 self._add("disk", start, until, node, math.inf)
             case "disk":

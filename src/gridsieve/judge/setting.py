@@ -34,6 +34,7 @@ class Setting:
         self.robust = is_robust(case.island, case.settings.control.f)
         self.left = self._crowding(timeline.healthy) | {
             "healthy_majority": (2 * timeline.healthy.sum(axis=1) <= graph.size)
+            & ~(timeline.healthy | timeline.dormant).all(axis=1)
             & (not self.robust),
             "size": always & (graph.size > MOST_CONTROLLERS),
             "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),

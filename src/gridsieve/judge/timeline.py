@@ -48,6 +48,7 @@ class Timeline(Stretches):
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)
         self.stopped = self._any("stopped", graph.size)
+        self.dormant = self._any("dormant", graph.size)
         self.away = self._any("away", graph.size)
         self.running = ~self.stopped & ~self.away
         self.queued = self._any("queued", graph.size)
