@@ -180,12 +180,18 @@ class Range(Check):
             lambda _, node: (self.names[node], f"its {what} estimate is not a number"),
         )
         estimates = np.where(bound, estimates, np.nan)
-        low, high = _over(sensed, WINDOW)
+        low, high = np.broadcast_arrays(*_over(sensed, WINDOW), estimates)[:2]
+        # A fault that a node has not noticed reads like the truth.
+        mending = self.timeline.mending[chunk.stretch]
+        for values in _sensed(chunk, what) if mending.any() else ():
+            least, most = np.where(mending, _over((values, values), WINDOW), np.nan)
+            low, high = np.fmin(low, least), np.fmax(high, most)
 
         def describe(row: int, node: int) -> tuple[str, str]:
             return self.names[node], (
                 f"its {what} estimate {estimates[row, node]:.5f} is outside"
-                f" {low[row, 0]:.5f} to {high[row, 0]:.5f}, the range that healthy nodes sensed"
+                f" {low[row, node]:.5f} to {high[row, node]:.5f},"
+                " the range that healthy nodes sensed"
             )
 
         self.ledger.exercised |= self.ledger.gauge(
@@ -196,8 +202,7 @@ class Range(Check):
             describe,
             self._exceptions(chunk, what, estimates, low, high),
         )
-        settled = np.where(self.timeline.mending[chunk.stretch], np.nan, estimates)
-        furthest = np.hstack(_extremes(settled))
+        furthest = np.hstack(_extremes(np.where(mending, np.nan, estimates)))
         for name, window in (("window_200", WINDOW), ("window_50", SHORT_WINDOW)):
             self._measure(chunk, name, furthest, _over(sensed, window))
 
@@ -207,12 +212,6 @@ class Range(Check):
         yield "just_inside", chunk.rounds[:, None] < self._news[chunk.stretch]
         low, high = self._with_mended(chunk, what, low, high)
         yield "mended_readings", _outside(estimates, low, high) <= TOLERANCE
-        for values in _sensed(chunk, what):
-            least, most = _over((values, values), WINDOW)
-            mending = self.timeline.mending[chunk.stretch]
-            low = np.fmin(low, np.where(mending, least, np.nan))
-            high = np.fmax(high, np.where(mending, most, np.nan))
-        yield "own_readings", _outside(estimates, low, high) <= TOLERANCE
         if what != "voltage":
             return
         # With a compromised node about, one that lacks a majority may lean toward nominal.
