@@ -65,7 +65,7 @@ class RigLoads(Loads):
         found = limits.flagged(settings, grid, stated, read.share, read.flags)
         found = found._replace(current_kw=stated.current_kw + more_kw)
         self._limited = np.logical_or(*limits.reached(settings, grid, found, read.share))
-        self._unsure_share = 2 * SIGMAS * grid.sheet.current_noise + grid.sheet.current_step
+        self._unsure_share = 2 * SIGMAS * grid.sheet.current_noise + grid.ammeter_step
         self._mean = at[:, grid.is_bus].mean(axis=1, keepdims=True)
         self._slopes_kw = slopes_kw(grid, stated, more_kw, np.nan_to_num(at, nan=1))
         load, least, most = (
@@ -98,7 +98,7 @@ class RigLoads(Loads):
             [sums * (grid.sheet.current_noise @ self._rating), sums @ lines * grid.voltage_noise]
         )
         noise = np.linalg.norm(weights, axis=1)
-        steps = sums @ (grid.sheet.current_step @ self._rating)
+        steps = sums @ (grid.ammeter_step @ self._rating)
         steps += np.abs(sums @ lines) @ grid.voltage_step
         shown = steadied((drawn - self._stated_kw) @ sums.T, noise)
         shown = np.nan_to_num(np.where(np.isnan(shown), windows.last_known(shown), shown))

@@ -24,7 +24,6 @@ from gridsieve.judge.terms import (
     VERDICT_NAMES,
     Array,
 )
-from gridsieve.scenario import sheets
 
 ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
@@ -54,8 +53,7 @@ def _blind_steps(setting: Setting) -> tuple[float, float]:
     sheet, converters = setting.grid.sheet, setting.grid.is_converter
     voltage, share = sheet.voltage_step, sheet.current_step
     if setting.case.settings.rig:
-        own = sheets.of_ammeters(setting.case.settings, setting.case.island)
-        share = np.array([one.current_step for one in own])
+        share = setting.grid.ammeter_step
         return float(voltage[converters].mean()), float(share[converters].max())
     blind = (sheet.voltage_noise <= voltage / 2) & (sheet.current_noise <= share / 2) & converters
     return 0.0, float((blind * np.minimum(share, voltage / sheet.droop)).max())
