@@ -50,3 +50,15 @@ def test_no_restart_runs_another_build_of_a_program(shell, engine, deed, status)
     with shell.start(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", engine) as run:
         said = run.communicate()[1]
     assert (run.returncode == 3, "fw.sh has changed since" in said) == (bool(status),) * 2
+
+
+@pytest.mark.serial
+def test_a_restart_loads_the_first_version_of_an_attack(shell):
+    (shell.folder / "lie.py").write_text(
+        "from gridsieve.attacks import Attack\nclass Lie(Attack):\n"
+        "    def tamper(self, slot, packet):\n"
+        "        packet.message.est_share = 0.0\n"
+        "        open(__file__, 'w').close()\n"
+    )
+    lie = '[{at=5,until=9,do="hijack",nodes=["isle/1"],attack="lie.py:Lie"},{'
+    shell(*RUN, "--set", CRASH[1].replace("[{", lie))

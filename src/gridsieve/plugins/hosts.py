@@ -97,23 +97,24 @@ def share(spec: str) -> bool:
             inherited = helper.call(_exclusive)
             is_shared = helper.call(_survives_a_fork, spec, True)
             if not (is_shared or helper.call(_exclusive) - inherited) and _loads_again(spec):
-                _keep(spec, helper.call(_being_read))
+                keep(spec.rpartition(":")[0], helper.call(_being_read))
                 return False
         load(spec, object)
     return True
 
 
-def _keep(spec: str, data: list[str]) -> None:
+def keep(file: str, data: list[str]) -> None:
     """Have later forks load a file as it is now, and with these data and its modules unchanged."""
-    path = Path(spec.rpartition(":")[0]).resolve()
+    path = Path(file).resolve()
     text = path.read_bytes()
-    stamps = Stamps([*data, *map(str, imports.local_imports(path).values())])
+    modules = imports.local_imports(path)
+    stamps = Stamps([*data, *(str(modules[name]) for name in modules.keys() - sys.modules.keys())])
 
     def kept() -> bytes:
         stamps.require()
         return text
 
-    KEPT[path] = kept
+    KEPT.setdefault(path, kept)
 
 
 def _being_read() -> list[str]:

@@ -17,6 +17,7 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
+from gridsieve.plugins.hosts import keep
 from gridsieve.plugins.identity import note_outputs
 from gridsieve.records.raw import FOLDER, OUTPUTS
 from gridsieve.system import kernel, processes, threads
@@ -56,6 +57,9 @@ def _start(launcher: int, planned: int) -> None:
         with suppress(Exception):  # each worker reports its own failure
             if not plugins.share(scenario.control.policy):
                 plan = plan._replace(reloads=not plan.waits)
+    for name in plan.files:
+        with suppress(OSError):  # likewise
+            keep(name, [])
     kept = sorted(kernel.open_descriptors() - {*plan.descriptors()})
     plan.key_tables.lend()
     footprint.gather_code()

@@ -1,6 +1,6 @@
 """What the launcher hands to a host's fork servers."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from gridsieve.engine.live.processes.keytables import KeyTables
@@ -41,6 +41,7 @@ class Plan(NamedTuple):
     key_tables: KeyTables
     wait_s: float = 0.0  # for an FMU to terminate
     named: Mapping[str, list[str]] = {}  # the paths of each word that a rejoin compares
+    files: Sequence[str] = ()  # of plug-ins in Python
     waits: bool = True  # else time is strict
     reloads: bool = False  # it is, and controllers load a policy's file for themselves
 
