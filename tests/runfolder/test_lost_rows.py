@@ -3,7 +3,7 @@
 import pytest
 from log_rigs import gathered, image, injected, life, pair, put_store, rows, save
 
-from gridsieve import api
+from gridsieve import api, judge
 from gridsieve.commission import keying
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, store
@@ -156,3 +156,14 @@ def test_a_reinstatement_that_only_the_stores_have_is_named(tmp_path, round, sec
     info = gathered(tmp_path, first + other)
     assert (info.unlisted_round, info.failed_round) == (unlisted, unlisted)
     assert info.failures == ["no log has the reinstatement of isle/a in round 160"] * bool(unlisted)
+
+
+@pytest.mark.parametrize(("backed_up", "unseen"), [(50, []), (75, [(50, 75)])])
+def test_backed_up_rounds_that_a_later_start_ran_again_give_no_all_clear(
+    tmp_path, backed_up, unseen
+):
+    before = life(pair(), 0, range(100), end=None)
+    before[-1].backed_up = backed_up
+    info = gathered(tmp_path, before + life(pair(), 0, range(50, 100)))
+    assert [(one.round, one.until) for one in info.gone] == unseen
+    assert ("as if it had not" in str(judge.judge(tmp_path).inconclusive)) == bool(unseen)

@@ -44,7 +44,7 @@ class Course:
     ) -> None:
         self.planned, self.history = planned, history
         self.scenario, self.info = history.as_run(planned), history.info(planned)
-        self.info.gone = list(losses.gone(history, planned.round_ms))
+        self.info.gone = [*losses.gone(history, planned.round_ms), *losses.unseen(history, planned)]
         self.info.gone += [span for span in restarts if not self.info.hosts[span.host].final]
         self.live = self.info.engine != "virtual"
         self.parts: list[Scenario]

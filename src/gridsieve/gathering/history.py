@@ -46,6 +46,8 @@ class Incarnation:
     successor: int | None = None  # the first round of the host's next start
     cut: int | None = None  # that; or the round in which the run was stopped
     rounds: int = 0  # how far its log goes
+    backed_up: int = 0  # how far a backup had confirmed it, whatever the ``cut``
+    follows: int | None = None  # see ``Segment``
     end: End | None = None
     written: bytes = b""  # the dates of its stores, as last logged
     holes: list[Span] = field(default_factory=list)  # the rounds of segments that are missing
@@ -187,7 +189,8 @@ class History:
         reached = int(min(max(own.rounds, segment.rounds), cut))
         if segment.key.number and segment.key in self._firsts:
             own.holes.append((own.rounds, reached))
-        own.rounds = reached
+        own.rounds, own.backed_up = reached, max(own.backed_up, segment.backed_up)
+        own.follows = own.follows if segment.key.number else segment.follows
         self._logged[own.host] = max(self._logged[own.host], min(segment.rounds, reached))
         own.end, own.written = segment.end or own.end, segment.written or own.written
         own.observations += [seen for seen in segment.observations if seen.round < cut]

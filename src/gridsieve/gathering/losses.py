@@ -6,11 +6,13 @@ logs do: they heard its heartbeats for as long as it ran.
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from gridsieve.gathering.history import History, Incarnation
 from gridsieve.gathering.spans import Spans
 from gridsieve.records.info import LAST_MOMENTS_S, Gone
 from gridsieve.records.observations import MissedBeats, MonitorGap
+from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 REJOINING_LEAD_S = 0.3  # a host that rejoins beats so long before its first round
@@ -23,10 +25,28 @@ def gone(history: History, round_ms: float) -> Iterator[Gone]:
         yield from gone_of(host, history, round_ms)
 
 
+def unseen(history: History, scenario: Scenario) -> Iterator[Gone]:
+    """Backed-up rounds that a later start ran again, or that its plants have forgotten."""
+    with_memory = {one.name for one in scenario.islands if one.plant or one.equipped_buses}
+    for before, life in pairwise(history.incarnations.values()):
+        if (host := life.host) != before.host or history.start is None:
+            continue
+        if (until := min(before.backed_up, history.stops.get(host, NEVER))) > life.first_round:
+            yield Gone(host, life.first_round, until, last_moments=False, unseen=True)
+        elif life.follows is not None and with_memory & {*history.start.hosts[host].islands}:
+            round_s = scenario.round_ms * history.start.cell_of(host).slowdown / 1000
+            if before.rounds - life.follows > _moments(round_s):
+                yield Gone(host, life.follows, before.rounds, last_moments=False, unseen=True)
+
+
+def _moments(round_s: float) -> float:
+    return max(LAST_MOMENTS_S / round_s, _LAST_ROUNDS)
+
+
 def gone_of(host: int, history: History, round_ms: float) -> Iterator[Gone]:
     assert history.start is not None
     round_s = round_ms * history.start.cell_of(host).slowdown / 1000
-    moments = max(LAST_MOMENTS_S / round_s, _LAST_ROUNDS)
+    moments = _moments(round_s)
     lead = math.ceil(REJOINING_LEAD_S / round_s) + 2  # that round is the one after the next whole
     own = [life for life in history.incarnations.values() if life.host == host]
     for life in own:

@@ -16,7 +16,7 @@ from gridsieve.records.segment import KeySpan, Segment, SegmentKey, Start, from_
 from gridsieve.records.superseded import superseded
 
 # Each segment has the newest of these.
-_REPEATED = ("rounds", "written", "heard", "cpu_seconds", "snapshot_rounds")
+_REPEATED = ("rounds", "written", "heard", "cpu_seconds", "snapshot_rounds", "backed_up")
 
 
 class Outlines(Struct, frozen=True):

@@ -13,6 +13,8 @@ from gridsieve.judge.terms import NEVER, TIMELY
 from gridsieve.records.info import FORMAT, Cell, HostRecord, Pace, RunInfo
 from gridsieve.runfolder.damage import Damage
 
+_UNSEEN = "its next start went on as if it had not"
+
 
 def read(folder: Path, damage: list[Damage] | None = None) -> RunInfo:
     path = folder / "run.json"
@@ -97,11 +99,9 @@ def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list
         host = machines.get(span.host, HostRecord("unknown"))
         islands = {None, *host.islands, *(node.partition("/")[0] for node in host.nodes)}
         if span.last_moments == last_moments and island in islands:
-            line = (
-                f"host {span.host} ({host.name}) ran from round {span.round} until {span.until}, "
-                "and no log here has all of those rows"
-            )
-            spans.append((span.round, line))
+            ran = f"host {span.host} ({host.name}) ran from round {span.round} until {span.until}"
+            fate = _UNSEEN if span.unseen else "no log here has all of those rows"
+            spans.append((span.round, f"{ran}, and {fate}"))
     return spans
 
 

@@ -46,6 +46,7 @@ class Gone(msgspec.Struct, frozen=True, omit_defaults=True):
     until: int
     last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
     restart: bool = False  # it started again in this round, and nothing says on which disk
+    unseen: bool = False  # a log has them after all, but its next start went on without them
 
 
 class HostRecord(msgspec.Struct):

@@ -151,3 +151,5 @@ class Segment(Struct, omit_defaults=True):
     stopped: bool = False  # and if that was because the whole run was ordered to end there
     stop_round: int = 0  # in which that order was given, by the wall clock
     stop_end: int = 0  # of this host's cell, as far as it knows that to have been confirmed
+    backed_up: int = 0  # rounds that a backup had confirmed, so that their news could be told
+    follows: int | None = None  # at a restart, how many rounds of its log the host had found

@@ -207,3 +207,10 @@ def test_an_event_is_withdrawn_if_it_was_over_on_each_host_that_was_to_act(
         own.inject(table, Peers().rounds, lambda *_: starts)
     logged = [item for call in own._running.recorder.add.call_args_list for item in call.args]
     assert (own.book.known[0].id in logged) == is_void == ("on others" not in str(error.value))
+
+
+@pytest.mark.parametrize(("round", "end"), [(1170, 1250), (1230, 1250), (900, 950)])
+def test_a_mate_runs_to_the_confirmed_end_unless_it_is_far_behind(tmp_path, round, end):
+    own = dispatcher(tmp_path, 1, spread=True)
+    own.hear(Stop(5051, "asked", host=0, confirmed=1250))
+    assert own.end(round) == end

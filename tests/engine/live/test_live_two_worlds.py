@@ -1,9 +1,12 @@
 """What a host that fails or rejoins can know, and what it cannot."""
 
+import shutil
+
 import pytest
-from live_rigs import CUT_OFF, ENDLESS, scenario
+from live_rigs import CUT_OFF, ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
+from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
 
@@ -54,3 +57,35 @@ UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody c
 @pytest.mark.parametrize("has_event", [False, pytest.param(True, marks=UNHEARD)])
 def test_a_host_that_rejoins_while_it_is_cut_off_does_what_was_confirmed(part, tmp_path, has_event):
     assert not rejoin(part, tmp_path, has_event, CUT_OFF).manifest["failures"]
+
+
+@pytest.mark.parametrize("backup", ["comes soon", "comes late"])
+def test_a_battery_is_not_refilled_in_silence_by_the_loss_of_a_disk(part, write, backup):
+    write(scenario(ENDLESS, islands=3) + "makes = [{droop = 0.05}, {capacity_kwh = 5.0}]\n")
+    wait = "--wait", 90 if backup == "comes soon" else 15
+    first, second, third = (part(at, 3, *wait) for at in range(3))
+    wait_for(lambda: logged(third.out / "host-2", 1) > 150)
+    third.kill(first)
+    second.kill(first)
+    shutil.rmtree(second.out)
+    (second := part(1, 3, *wait)).says("rejoining" if backup == "comes soon" else "started")
+    part(2, 3, *wait).says("started")
+    second.says("started")
+    first.wait(30)
+    operator.stop(first.out)
+    first.ends(0 if backup == "comes soon" else 3)
+    assert ("as if it had not" in first.text) == (backup == "comes late")
+
+
+def logged(folder, host: int, field: str = "rounds") -> int:
+    own = (one.outline() for key, one in log.index([folder]).items() if key.host == host)
+    return max((getattr(one, field) for one in own), default=0)
+
+
+def test_a_log_says_how_far_a_backup_has_confirmed_it(part, write):
+    write(scenario(ENDLESS, islands=2))
+    first, second = (part(at, 2) for at in range(2))
+    wait_for(lambda: logged(first.out, 0, "backed_up") > 20)
+    end = second.kill(first)
+    wait_for(lambda: logged(first.out, 0) > end + 50)
+    assert logged(first.out, 0, "backed_up") <= end

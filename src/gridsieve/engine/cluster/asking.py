@@ -96,9 +96,11 @@ def earlier_log(
 ) -> Iterator[bytes]:
     """This host's segments, newest first. No backup is passed over for being slow.
 
-    One that was just ``heard`` is asked again for as long as a silent host is awaited.
+    One that was just ``heard`` is asked again for as long as a silent host is awaited. So is
+    the first, if this disk is empty.
     """
     here = caller.hosts.here
+    needed = [] if held.of_host(here) else backups[:1]
 
     def wait(work: Work[Result]) -> Result:
         with closing(loop.start(work)) as job:
@@ -110,7 +112,7 @@ def earlier_log(
         client = Client(caller, host)
         return await client.insist(
             lambda: client.ask(request, expected),
-            lambda: host in heard and time.monotonic() < deadline,
+            lambda: (host in heard or host in needed) and time.monotonic() < deadline,
         )
 
     async def list_all() -> list[set[SegmentKey]]:

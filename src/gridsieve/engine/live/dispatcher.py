@@ -170,10 +170,11 @@ class Dispatcher:
         with self.changed:
             if self.book.stop is None:
                 return self._rounds
-            end = self._time().end(self.book.stop.round, round)
-            for told in self._mates_end, self._confirmed_end():
-                if told > round + TIMELY_ROUNDS:  # else that host is leaving by itself
-                    end = min(end, told)
+            timetable, end = self._time(), self._confirmed_end()
+            if not round + TIMELY_ROUNDS < end <= timetable.ahead(timetable.ahead(round)):
+                end = timetable.end(self.book.stop.round, round)
+            if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
+                end = min(end, self._mates_end)
             return max(min(end, self._rounds), self.least_end())
 
     def is_after_the_stop(self, round: int, island: str) -> bool:

@@ -4,6 +4,7 @@ Else a host could be lost with what it had announced, and the verdict would deny
 tell such a loss from a crash, so there is no time after which the news is safe to give.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
 
@@ -14,11 +15,12 @@ from gridsieve.records.segment import SegmentKey
 class Embargo:
     def __init__(self) -> None:
         self.has_held_a_break = False
+        self.released = 0  # rounds
         self._unlogged: list[Observation] = []
-        self._logged: deque[tuple[SegmentKey, list[Observation]]] = deque()
+        self._logged: deque[tuple[SegmentKey, float, list[Observation]]] = deque()
 
     def __bool__(self) -> bool:
-        return bool(self._unlogged or self._logged)
+        return bool(self._unlogged) or any(news for _, _, news in self._logged)
 
     def hold(self, news: Iterable[Observation]) -> list[Observation]:
         """Returns what need not wait."""
@@ -30,15 +32,18 @@ class Embargo:
 
     def logged(self, key: SegmentKey, rounds: float) -> None:
         """With this segment, the log has all records of so many rounds."""
-        if covered := [seen for seen in self._unlogged if seen.round < rounds]:
-            self._unlogged = [seen for seen in self._unlogged if seen.round >= rounds]
-            self._logged.append((key, covered))
+        if len(self._logged) > 1 and not self._logged[-1][2]:  # it may have no backup for days
+            self._logged.pop()
+        self._logged.append((key, rounds, [seen for seen in self._unlogged if seen.round < rounds]))
+        self._unlogged = [seen for seen in self._unlogged if seen.round >= rounds]
 
     def release(self, is_safe: Callable[[SegmentKey], bool]) -> list[Observation]:
         """``is_safe`` says whether the log, up to a segment, would outlast this host."""
         told: list[Observation] = []
         while self._logged and is_safe(self._logged[0][0]):
-            told += self._logged.popleft()[1]
+            _, rounds, news = self._logged.popleft()
+            self.released = int(rounds) if rounds < math.inf else self.released
+            told += news
         return told
 
     def give_up(self) -> list[Note]:

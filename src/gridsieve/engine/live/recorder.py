@@ -50,6 +50,7 @@ class Recorder:
         start: Start | None,
         plant_sizes: Mapping[int, int] = {},
     ) -> None:
+        self.backed_up = 0
         self._plant_sizes = plant_sizes
         self._held = held
         self._nonce = nonce
@@ -96,6 +97,9 @@ class Recorder:
     def add_stop(self, given: int, confirmed: int) -> None:
         self._next.stopped, self._next.stop_round, self._next.stop_end = True, given, confirmed
 
+    def follow(self, rounds: int) -> None:
+        self._next.follows = rounds
+
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
 
@@ -116,7 +120,7 @@ class Recorder:
             segment.heard = list(self._heard.values())
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]
-        segment.rounds = rounds
+        segment.rounds, segment.backed_up = rounds, self.backed_up
         segment.cpu_seconds = sum(self._cpu_s.values()) + time.process_time()
         self._held.add([log.encode(self._nonce, segment, self._plant_sizes)])
         if key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:

@@ -116,6 +116,8 @@ class Startup:
         if first and part.waits:
             self._resume_lag(recorder, Pace(first, max(due, first) * part.period(), 1.0))
         recorder.add(*found)
+        if past is not None:
+            recorder.follow(past.rounds)
         for node, delay in zip(self._nodes, configs.delays, strict=True):
             if delay:
                 recorder.add(Turn(first, first + delay, node))

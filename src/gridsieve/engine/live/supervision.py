@@ -296,7 +296,9 @@ class Supervision:
             shown += self._earlier
             self._to_thin, self._earlier = [], []
         if not self._part.alone:
-            shown = self._embargo.hold(shown) + self._embargo.release(self._peers.backup_has)
+            shown = self._embargo.hold(shown)
+        shown += self._embargo.release(self._peers.backup_has)
+        recorder.backed_up = self._embargo.released
         self._share(shown)
 
     def _share(self, shown: list[Observation]) -> None:
