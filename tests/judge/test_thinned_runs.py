@@ -18,7 +18,7 @@ from gridsieve.records.info import Pace, saved_info
 from gridsieve.tools import explain, export
 from gridsieve.tools.archive import Archive
 
-ROUNDS, SLIP = 10_000, 6000
+ROUNDS, SLIP = 16_000, 7000
 SOAK = {
     "rounds": ROUNDS,
     "island": [island("i", 4)],
@@ -57,7 +57,7 @@ def test_a_thinned_run_agrees_with_the_full_one_and_every_command_reads_it(runs,
     assert (verdict.promises["range"], verdict.settling.unsettled) == ("broken", 0)
 
     kept = set(thinned.read("plant")["round"])
-    assert whole.verifiable == 1 > 0.8 > verdict.verifiable == pytest.approx(len(kept) / ROUNDS)
+    assert whole.verifiable == 1 > 0.7 > verdict.verifiable == pytest.approx(len(kept) / ROUNDS)
     assert "can be judged again" in verdict.notes[-1]
     cpu_us = 1e6 * saved_info(thinned.path).cpu_seconds
     assert verdict.cpu_us_per_controller_round == pytest.approx(cpu_us / (4 * ROUNDS - 30))

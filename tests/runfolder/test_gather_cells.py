@@ -57,7 +57,7 @@ def test_nor_that_of_a_strict_cell_that_had_ended_before_it_heard_of_the_event(t
     late.injected = [injected(event)]
     assert gathered(tmp_path, [early, late]).island_rounds == {"isle": 68}
     assert scenarios.read_resolved(tmp_path / "scenario.toml").events == [event]
-    assert "lost" not in {row[4] for row in rows(tmp_path, "faults")}
+    assert rows(tmp_path, "faults") == [(72, None, "reef/a", None, "silence", "order")]  # unposted
 
 
 @pytest.mark.parametrize("waited", [False, True])

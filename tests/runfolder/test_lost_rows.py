@@ -164,6 +164,6 @@ def test_backed_up_rounds_that_a_later_start_ran_again_give_no_all_clear(
 ):
     before = life(pair(), 0, range(100), end=None)
     before[-1].backed_up = backed_up
-    info = gathered(tmp_path, before + life(pair(), 0, range(50, 100)))
+    info = gathered(tmp_path, before + life(pair(), 0, range(50, 100), end=None))
     assert [(one.round, one.until) for one in info.gone] == unseen
     assert ("as if it had not" in str(judge.judge(tmp_path).inconclusive)) == bool(unseen)

@@ -214,3 +214,21 @@ def test_a_mate_runs_to_the_confirmed_end_unless_it_is_far_behind(tmp_path, roun
     own = dispatcher(tmp_path, 1, spread=True)
     own.hear(Stop(5051, "asked", host=0, confirmed=1250))
     assert own.end(round) == end
+
+
+def test_an_open_ended_run_names_no_last_round(tmp_path):
+    attach_workers(own := dispatcher(tmp_path, 0, 1, replace(MODEL, open_ended=True)))
+    own.detach()
+    with pytest.raises(InputError, match="the run has ended"):
+        own.inject('{do = "load", island = "isle-1", scale = 1.1}', *ALONE)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two disks are no majority")
+def test_of_two_events_that_conflict_across_a_partition_one_is_refused(tmp_path):
+    tables = '{do = "hijack", attack = "random", ', '{do = "reinstate", '
+    with pytest.raises(InputError):
+        for host, table in zip((0, 2), tables, strict=True):
+            attach_workers(own := dispatcher(tmp_path, host, 4, slowdown=1))
+            own.book.needed = 1  # in place of the other host on its side
+            with own.saving(tmp_path / str(host), "run"):
+                assert own.inject(table + 'nodes = ["isle-0/1"]}', *ALONE).event.at == 5051

@@ -113,3 +113,11 @@ def test_what_a_host_holds_when_it_rejoins_is_part_of_its_budget(monkeypatch, tm
     disk.free = 500_000
     with pytest.raises(InputError, match="is free"):
         part.check_limits(rejoining_at=13_000)
+
+
+def test_a_core_is_found_though_one_before_it_is_offline(monkeypatch, tmp_path):
+    line = "cpu{} 0 0 0 {} 0 0 0 0 0 0\n"
+    (tmp_path / "stat").write_text(line.format("", 0) + line.format(0, 0) + line.format(2, 10**6))
+    monkeypatch.setattr(psutil, "PROCFS_PATH", str(tmp_path))
+    monkeypatch.setattr(limits.os, "sched_getaffinity", lambda _: {2})
+    assert limits.time.monotonic() - limits.busy_s() == pytest.approx(10**4, abs=60)

@@ -443,3 +443,9 @@ def test_lost_datagrams_add_the_silence_that_heartbeats_do_not_show(beats, silen
     hole = BlackHole(98, 303, lost=205, first_loss=98, last_loss=302)
     found = derive(life(1, *missed(0, *beats)), black_holes=[(B, A, hole)])
     assert spans(found, "silence") == silences
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow code starves the monitor too")
+def test_a_gap_at_the_start_for_lack_of_a_core_is_a_fault():
+    found = derive(life(1, MonitorGap(4, 20, 16.0)), rows={B: [(4, 20)]})
+    assert spans(found, "skipped") == [(4, 20)]

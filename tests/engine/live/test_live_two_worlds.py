@@ -89,3 +89,28 @@ def test_a_log_says_how_far_a_backup_has_confirmed_it(part, write):
     end = second.kill(first)
     wait_for(lambda: logged(first.out, 0) > end + 50)
     assert logged(first.out, 0, "backed_up") <= end
+
+
+LAST_MOMENTS = """
+import os, signal
+from gridsieve.control.neighbor import HIJACKED, Finding
+from gridsieve.control.screened import Screened
+class Doomed(Screened):
+    def judge(self, own, neighbor):
+        if self.site.name == "isle-1/1" and own.round >= 240:
+            os.kill(os.getpgid(0), signal.SIGSTOP)  # so no segment gets out by chance
+            if own.round >= 245:
+                os.killpg(0, signal.SIGKILL)
+            if {}:
+                return Finding(HIJACKED, "a whim")
+        return super().judge(own, neighbor)
+"""
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record of it is left")
+
+
+@pytest.mark.parametrize("breaks", [False, pytest.param(True, marks=UNSEEN)])
+def test_a_run_is_held_unless_a_promise_broke_as_its_host_failed(part, write, tmp_path, breaks):
+    write(scenario(280, islands=2))
+    (tmp_path / "mine.py").write_text(LAST_MOMENTS.format(breaks))
+    first, _ = (part(at, 2, "--wait", 9, "--policy", "mine.py:Doomed") for at in range(2))
+    first.ends(*(1, 3) if breaks else (0,))

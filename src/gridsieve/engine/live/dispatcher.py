@@ -61,7 +61,7 @@ class Dispatcher:
         self.stop_listeners: list[Callable[[bool], object]] = []  # each hears if it is from here
         self.timetable: Timetable | None = None  # once the time of round 0 is known
         self._host = host
-        self._rounds = scenario.rounds
+        self._rounds, self._is_open_ended = scenario.rounds, scenario.open_ended
         self._last_starts = [0] * hosts  # of the known events in each host's cell
         self._placed = 0  # how many of the book's events those allow for
         self._incarnation = -1  # until the workers start
@@ -347,7 +347,8 @@ class Dispatcher:
 
     def _in_time(self, at: int) -> int:
         if at >= self._rounds or self.book.stop is not None:
-            end = "has been stopped" if self.book.stop else f"ends at round {self._rounds}"
+            end = "has ended there" if self._is_open_ended else f"ends at round {self._rounds}"
+            end = "has been stopped" if self.book.stop else end
             raise InputError(f"it is too late for an event: the run {end}")
         return at
 

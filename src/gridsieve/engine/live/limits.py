@@ -2,9 +2,11 @@
 
 import math
 import os
+import re
 import resource
 import shutil
 import time
+from itertools import compress
 from pathlib import Path
 
 import psutil
@@ -81,9 +83,8 @@ def check_address_space(islands: int) -> None:
 
 def idle_cores() -> float:
     """How many of this process's cores other programs leave alone just now."""
-    cores = os.sched_getaffinity(0)
-    shares = enumerate(psutil.cpu_percent(_GLANCE_S, percpu=True))
-    return sum(1 - busy / 100 for core, busy in shares if core in cores)
+    shares = compress(psutil.cpu_percent(_GLANCE_S, percpu=True), _are_own())
+    return sum(1 - busy / 100 for busy in shares)
 
 
 def busy_s() -> float:
@@ -91,8 +92,14 @@ def busy_s() -> float:
 
     The kernel times idleness exactly. Busy time it samples at ticks, and misses short bursts.
     """
-    cores, every = os.sched_getaffinity(0), enumerate(psutil.cpu_times(percpu=True))
-    return sum(time.monotonic() - t.idle - t.iowait for core, t in every if core in cores)
+    own = compress(psutil.cpu_times(percpu=True), _are_own())
+    return sum(time.monotonic() - t.idle - t.iowait for t in own)
+
+
+def _are_own() -> list[bool]:
+    """For each core that psutil lists, which leaves out those that are offline."""
+    cores, listed = os.sched_getaffinity(0), Path(psutil.PROCFS_PATH, "stat").read_text()
+    return [int(core) in cores for core in re.findall(r"^cpu(\d+)", listed, re.MULTILINE)]
 
 
 def _threads_elsewhere() -> int:
