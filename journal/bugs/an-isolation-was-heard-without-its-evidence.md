@@ -12,3 +12,9 @@ That form also passed the expected failure about 30 slanderers, by luck: the fin
 
 The tests are `test_an_isolation_that_a_neighbor_heard_bare_comes_back_in_full` and `test_nobody_hears_of_an_isolation_before_its_evidence_has_left_the_accuser`.
 The cost is that those few datagrams exceed 1,400 bytes, and so are fragmented. Evidence is still lost if every node that has it loses its disk at once. The liar then stays `suspect`.
+
+## Evidence that is on no disk any more (open)
+
+`test_an_isolation_outlasts_every_disk_that_had_its_evidence` shows what is left. On a chain of 18 nodes, the accuser and both of its neighbors had to lose their disks together, within a few rounds of the isolation. My first tries never showed it, because I had spared the liar, which had turned honest and handed the evidence back.
+
+We tried calling the liar `hijacked` on the bare record. `durable` then broke in both of two runs, as no store has the evidence. If relays passed on only whole records, the same loss would leave the liar `trusted`, which is worse than `suspect`. A liar that lies again is isolated on new evidence.

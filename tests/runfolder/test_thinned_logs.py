@@ -2,8 +2,10 @@
 
 import shutil
 
+import pytest
 from log_rigs import gathered, life, pair, records, rows
 
+from gridsieve import api
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.gathering.gather import gather
 from gridsieve.gathering.logs import Logs
@@ -107,3 +109,11 @@ def test_a_judge_misses_no_segment_of_a_file_that_closed_while_it_worked(tmp_pat
     list(thinner.obey(segments))
     logs.update()
     assert [entry.head.key for entry in logs.unseen] == [one.key for one in segments[24:]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no round is far from an event")
+def test_a_run_that_is_eventful_throughout_keeps_its_budget(tmp_path):
+    cut = {"at": 100, "do": "cut", "nodes": ["i/0"], "period": 400}
+    plan = {"rounds": 1500, "island": [{"name": "i", "controllers": 4}], "event": [cut]}
+    api.run(plan | {"disk_budget_gb": 1e-5}, tmp_path, engine="virtual", workers=1, report=False)
+    assert sum(path.stat().st_size for path in tmp_path.glob("rounds.parquet/*")) <= 10_000
