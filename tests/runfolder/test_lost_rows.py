@@ -6,8 +6,9 @@ from log_rigs import gathered, image, injected, life, pair, put_store, rows, sav
 from gridsieve import api, judge
 from gridsieve.commission import keying
 from gridsieve.gathering.gather import gather
+from gridsieve.judge.hosts import maybe_hijacked
 from gridsieve.records import log, store
-from gridsieve.records.info import Gone
+from gridsieve.records.info import Gone, HostRecord, RunInfo
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import MissedBeats, OrderPosted
 from gridsieve.records.segment import AFTER_THE_END, Segment, SegmentKey
@@ -167,3 +168,10 @@ def test_backed_up_rounds_that_a_later_start_ran_again_give_no_all_clear(
     info = gathered(tmp_path, before + life(pair(), 0, range(50, 100), end=None))
     assert [(one.round, one.until) for one in info.gone] == unseen
     assert ("as if it had not" in str(judge.judge(tmp_path).inconclusive)) == bool(unseen)
+
+
+@pytest.mark.parametrize("unseen", [False, True])
+def test_a_start_that_ran_on_beside_its_replacement_may_have_had_a_liar(unseen):
+    run = RunInfo(engine="live", hosts=[HostRecord("h0", ["isle/a"])], every_event=True)
+    run.gone = [Gone(0, 50, 75, last_moments=False, unseen=unseen)]
+    assert any(60 in span for span in maybe_hijacked(run, "isle/a")) == unseen

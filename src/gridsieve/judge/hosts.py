@@ -114,7 +114,7 @@ def maybe_hijacked(run: RunInfo, node: str) -> list[range]:
     return [
         range(span.round, span.until + TIMELY if span.last_moments else NEVER)
         for span in run.gone
-        if span.host in own and not run.every_event
+        if span.host in own and (span.unseen or not run.every_event)
     ]
 
 

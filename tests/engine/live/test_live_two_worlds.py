@@ -69,6 +69,7 @@ def test_a_battery_is_not_refilled_in_silence_by_the_loss_of_a_disk(part, write,
     second.kill(first)
     shutil.rmtree(second.out)
     (second := part(1, 3, *wait)).says("rejoining" if backup == "comes soon" else "started")
+    first.wait(100)
     part(2, 3, *wait).says("started")
     second.says("started")
     first.wait(30)
@@ -114,3 +115,22 @@ def test_a_run_is_held_unless_a_promise_broke_as_its_host_failed(part, write, tm
     (tmp_path / "mine.py").write_text(LAST_MOMENTS.format(breaks))
     first, _ = (part(at, 2, "--wait", 9, "--policy", "mine.py:Doomed") for at in range(2))
     first.ends(*(1, 3) if breaks else (0,))
+
+
+@pytest.mark.parametrize("has_met", [False, True])
+def test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority(
+    part, write, has_met
+):
+    write(scenario(ENDLESS))
+    first, second, third = (part(at, 3, "--wait", 9) for at in range(3))
+    third.says("started")
+    second.kill(first)
+    shutil.rmtree(second.out)
+    if not has_met:
+        third.kill(first)
+    part(1, 3, "--wait", 9).says("started")
+    if has_met:
+        third.kill(first)
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert first.manifest["contested"] != has_met

@@ -270,6 +270,15 @@ class Cluster(Peers):
     def catch_up(self) -> None:
         """Any two hosts may be the only ones that have an event, so each is awaited."""
         question, others = self._relay.ask_all(), self._hosts.others
+
+        def may_have_a_twin() -> bool:
+            """Its old machine and the hosts that have not heard of this start may be a majority."""
+            with self._dispatcher.changed:
+                heard = sum(self._dispatcher.book.has_answered(at, question) for at in others[1:])
+            return 2 * (len(others) - heard) > len(self._part.names)
+
+        if self._part.host and self._file.saved is None:
+            self._server.may_have_a_twin = may_have_a_twin
         self._interrupts.until(lambda: self._relay.has_heard(others, question), self._part.wait_s)
 
     def require_another(self) -> None:

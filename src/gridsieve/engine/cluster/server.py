@@ -71,6 +71,7 @@ class Server:
         self.left: set[int] = set()
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
         self.stop: Callable[[], Stop | None] = lambda: None
+        self.may_have_a_twin: Callable[[], bool] = bool  # that could help another host stand in
         self._is_dismissed = False
         self._is_for_host_0: bool | None = None
         self._has_left_vote: Callable[[], bool] = bool
@@ -103,7 +104,7 @@ class Server:
 
     async def votes_for(self, host: int) -> bool:
         """The answer to a ``Claim``. The first one settles the side."""
-        if host and self._has_left_vote():
+        if self._has_left_vote() if host else self.may_have_a_twin():
             return False
         if self._is_for_host_0 is None:
             self._is_for_host_0 = host == 0

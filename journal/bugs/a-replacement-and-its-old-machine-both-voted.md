@@ -1,0 +1,13 @@
+# A replacement and its old machine both voted
+
+A model that tested several hosts parted host 0 from hosts 1 and 2, and started a replacement for host 1 beside host 0. Each side had two of three votes. Host 0 said `held`, and the other side `broken`.
+
+**Cause.** Votes go by a host's index. [An earlier mend](a-replaced-host-voted-twice.md) kept a replacement from backing a stand-in, but not from backing host 0.
+
+**Mend.** A start on an empty disk backs host 0 only once so many hosts have answered it that the rest, with its old machine, are no majority. Discounting every host at a new address was weighed. But that misses a replacement at the same address, and would hold long after all had met it.
+
+**Cost.** Of three hosts, if one is lost for good and another then loses its disk, the run is inconclusive until `gather --hosts`. Nothing tells that from the partition.
+
+**What stays.** A replacement that restarts once more within the same partition has a disk by then, and votes.
+
+**Test.** `test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority`.
