@@ -76,6 +76,9 @@ def test_a_battery_is_not_refilled_in_silence_by_the_loss_of_a_disk(part, write,
     operator.stop(first.out)
     first.ends(0 if backup == "comes soon" else 3)
     assert ("as if it had not" in first.text) == (backup == "comes late")
+    rows = first.rows("equipment", bus="isle-1/1")
+    charge = [row["soc"] for row in sorted(rows, key=lambda row: row["round"])]
+    assert (charge == sorted(charge, reverse=True)) == (backup == "comes soon")
 
 
 def logged(folder, host: int, field: str = "rounds") -> int:
