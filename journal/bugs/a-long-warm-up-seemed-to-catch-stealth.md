@@ -15,12 +15,15 @@ So all planned trials are now made at the node's start, as `test_stealth_makes_t
 
 A very long warm-up, a limit that is narrowest in the middle, and a program that screens all still seemed to catch it. In each, the trial was not the real thing. Reading for that cause showed two more: the real message had a gross false reading that no trial had, and the imagined detector was never prepared and heard one neighbor only, so that `trust` got no lie at all.
 
-- One more detector, the scout, hears the whole lie from the first event to the last, up to 160 rounds ahead of the run. Each objection takes a fifth off the lie. It costs at most two imagined rounds in a real one.
+- One more detector, the scout, hears the whole lie from the first event to the last, up to 160 rounds ahead of the run. Each objection takes a fifth off the lie. It costs at most four imagined rounds in a real one.
 - False readings are tried like false estimates, and the imagined detector hears all its neighbors.
-- The trials run on each kind of detector that the neighbors have, and so on copies of a program. That costs some dozens of starts. A program that cannot run twice ends the run with 3, which is better than a pass that tested nothing.
+- An objection counts only if the truth does not meet it too. A model that tested this had a check for a stuck sensor, which fired in the noiseless imagined grid. The lie shrank to nothing, and a useless detector held.
+
+**What failed.** I ran the trials on copies of a screening program, and the example no longer caught a steady `stealth`. That model showed that the 56 copies spoil a program's log, fail on its device, and cost a live restart its verdict. So I took that back, and `test_stealth_stays_within_what_the_program_accepts` is still expected to fail.
+It also found that I had called `prepare` before `judge`, and had left the other neighbors' fields at 0.
 
 I wanted the scout to replace the two trials at the ends, and the 6,000 rounds. I did not build that: a detector that never forgets would talk the lie down to nothing, and sizing it anew means a replay within one live round.
 
-In 21 runs (seven detectors, three timings), the liar was marked in 8 before, and in 6 after. The tests are in `test_attacks_and_plug_ins.py`, and `test_stealth_stays_within_what_the_program_accepts`.
+The tests are in `test_attacks_and_plug_ins.py`.
 
 **Still open.** The imagined grid does not answer the lie. Where a detector lets a large voltage lie pass, the real grid runs away, and that can give the liar away: `test_stealth_knows_what_its_lie_does_to_the_grid`. After an injection or a restart, the scout has also counted fewer calls than the real detectors.

@@ -11,4 +11,4 @@ How it ends once its input is closed is not judged, since a program for 0.4.0 ne
 
 **Cost.** A program that never sleeps costs that second at the end, and at each virtual crash. A live crash is not delayed, so a program that has not died by then is just killed.
 
-The first mend watched only the command's own process. A model that tested it put a script without `exec` in front, which sleeps while its child works and dies. Now every thread of the command and of its descendants must be at rest. The test is `test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run`. The script must pass its child's status on.
+The first mend watched only the command's own process. A model that tested it put a script without `exec` in front, which sleeps while its child works and dies. Now its descendants must be at rest too. Waiting for all their threads went too far: beside an idle task, that wait tripped a sound program's watchdog. The test is `test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run`. The script must pass its child's status on.

@@ -1,9 +1,7 @@
-# A sweep did not watch data that a plug-in opens by itself
+# A sweep does not watch data that a plug-in opens by itself
 
-This was a known issue of 0.4.0. A sweep that was resumed after such a file had changed mixed the results of both versions.
+**Open.** This was a known issue of 0.4.0. A sweep that is resumed after such a file has changed mixes the results of both versions.
 
-**Fix.** Python's audit hook tells each run which files a plug-in's code opens. Their digests travel with those of its imports, and are checked in the same place. A file that the run also writes is no data, nor is one of the system or of an installed package.
+**What failed.** Python's audit hook told each run which files the plug-in read, and their digests were checked like those of its imports. I guessed that output shows by how it is opened. A model that tested this wrote six sound plug-ins whose sweeps then ended with 3: caches, archives, generated code, and the result of a tool that the plug-in runs. A file that a child process has written looks just like one that the user has edited. So I took it back before any release.
 
-**Test.** `test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself`, and the next.
-
-**Cost.** Each run reads such a file once more. What a native library, a program or a class of the caller's opens is still unseen: only tracing system calls would show the first two.
+**Test.** `test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself` is expected to fail. The next test failed with that mend.

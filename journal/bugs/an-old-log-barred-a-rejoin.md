@@ -10,7 +10,7 @@ A model that tested [the comparison of files](hosts-ran-different-builds-of-a-pr
 
 **Cost.** One more meeting at the start, if files are named. Data that somebody edits during the start is compared only at the start. At first, [so was data that the code had open for writing too](a-table-in-sqlite-passed-for-a-log.md).
 
-That missed a log that is first opened in a later round. So a process that opens a named file for output now notes its name in the host's `records/outputs`, through Python's audit hook, and a rejoin does not compare those. The test is the case `late`.
+That missed a log that is first opened in a later round. So a process that opens a named file for output now notes its name in the host's `records/outputs`, through Python's audit hook, and a rejoin does not compare those. The test is the case `late`. At first the mode `"a+"` counted too, and a model that tested this so got an edited table past a rejoin.
 Accepting any file that has only grown, or that changed while the host ran, would be simpler. Both would let a host rejoin with an edited table.
 
 **Open** if the host has lost its disk too, and so that note. The xfail is the case `late and no disk`.

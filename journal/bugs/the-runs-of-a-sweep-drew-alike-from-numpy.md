@@ -9,3 +9,5 @@ A model that tested the connectors wrote an attack that calls `np.random.uniform
 **Test.** `test_nor_does_any_other_generator_that_has_no_seed` and the next.
 
 A generator that lies deeper, as in another module, is still copied. So is a file's own generator to each live controller.
+
+A model that tested the first mend found that it threw away a state given by `set_state`, and that it reloaded files whose generator has a seed, which emptied their logs. NumPy's generator is now seeded anew only if it is untouched, so not after a draw at the top level. A file is reloaded only if two trial loads draw differently, and never for this reason if it has a log in mode `"w"`.

@@ -133,3 +133,9 @@ def test_stealth_knows_what_its_lie_does_to_the_grid():
 def test_a_command_that_is_no_number_tests_nothing():
     verdict = run([HIJACK | {"attack": f"{PLUG_INS}:NoNumber"}]).verdict
     assert (verdict.liars, verdict.status) == ([], "inconclusive")
+
+
+@pytest.mark.parametrize("check", ["order", "fields", "senders", "stuck", "long stuck"])
+def test_what_is_odd_about_the_imagined_grid_does_not_disarm_stealth(check):
+    done = run([STEALTH], f"{PLUG_INS}:Useless", 600, check=check)
+    assert share_lie(done) == pytest.approx(0.9, rel=0.1)

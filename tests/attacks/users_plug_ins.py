@@ -102,3 +102,29 @@ class Ammeter(Average):
 class NoNumber(Attack):
     def command(self):
         return float("nan")
+
+
+class Useless(Average):
+    """It has one check, which never fires in a real run and stops no lie."""
+
+    prepared_in, still = -1, 0
+
+    def fields(self):
+        return ("volts",)
+
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        message["volts"], self.prepared_in = own.volts, own.round
+
+    def judge(self, own, neighbor):
+        heard = [one for one in own.neighbors if one.hears_us and not one.message.flags]
+        moved = abs(neighbor.message.share - neighbor.previous.share) > 1e-9
+        self.still = 0 if moved else self.still + 1
+        fires = {
+            "order": self.prepared_in == own.round,
+            "fields": any(one.message["volts"] == 0 for one in heard),
+            "senders": any(one.message.sender != one.index for one in heard),
+            "stuck": self.still > 50,
+            "long stuck": self.still > 500,
+        }
+        return Finding(HIJACKED, "it fires") if fires[self.options["check"]] else None

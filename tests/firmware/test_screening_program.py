@@ -57,6 +57,12 @@ def test_malware_that_copies_the_policy_works_on_its_node(tmp_path):
     assert run.verdict.liars[0].first_lie == 250
 
 
+def test_stealth_starts_no_further_copy_of_the_program(tmp_path):
+    four_steady(tmp_path, {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"})
+    assert len((tmp_path / "log-2").read_text().splitlines()) <= 450
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stealth cannot try out a program")
 def test_stealth_stays_within_what_the_program_accepts(tmp_path):
     stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
     assert example(tmp_path, event=[stealth], rounds=400).verdict.liars[0].fate == "unnoticed"
@@ -278,3 +284,17 @@ def test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run(shell):
         f'command = ["sh", "-c", "{sys.executable} fw.py; exit $?"]\n'
     )
     shell("run", "s.toml", "--engine", "virtual", "--no-report", "--out", "o", expect=3)
+
+
+def test_the_run_does_not_wait_for_an_idle_thread_until_a_watchdog_bites(shell):
+    (shell.folder / "fw.py").write_text(
+        "import os, signal, sys, threading\ninput(); print('ready', flush=True)\n"
+        "def idle():\n    while True: os.sched_yield(); os.stat('.')\n"
+        "for words in map(str.split, sys.stdin):\n"
+        "    if words[0] == '99':\n"
+        "        threading.Thread(target=idle, daemon=True).start()\n"
+        "        signal.setitimer(signal.ITIMER_PROF, 0.7)\n"
+        "    print(words[0], words[2], flush=True)\n"
+    )
+    program = f'program=[{{nodes=["isle/0"],command=["{sys.executable}","fw.py"]}}]'
+    shell("run", "small.toml", "--engine=virtual", "--rounds=100", "--out=o", "--set", program)

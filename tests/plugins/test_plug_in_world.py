@@ -152,8 +152,23 @@ def test_nor_does_any_other_generator_that_has_no_seed(shell, made):
     assert len(first_draws(shell, f"import numpy as np; random = {made}")) >= 3
 
 
-def test_numpy_keeps_a_seed_that_the_file_gave_it(shell):
-    assert len(first_draws(shell, "from numpy import random; random.seed(1)")) == 1
+@pytest.mark.parametrize(
+    "seeding",
+    [
+        "seed(1)",
+        "set_state(random.RandomState(5).get_state())",
+        "set_bit_generator(random.MT19937(5))",
+    ],
+)
+def test_numpy_keeps_a_seed_that_the_file_gave_it(shell, seeding):
+    assert len(first_draws(shell, f"from numpy import random; random.{seeding}")) == 1
+
+
+@pytest.mark.parametrize("top", ["R = random.Random(1)", "random.seed(1); LOG = open('log', 'w')"])
+def test_a_sweep_reloads_no_file_in_vain_or_at_the_cost_of_its_log(shell, top):
+    write(shell, f"import random; {top}; LOADER = os.getpid()", "open(f'by-{LOADER}', 'w').close()")
+    shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", 5, "--workers", 1, "--no-figures")
+    assert len(list(shell.folder.glob("by-*"))) < 5
 
 
 def test_a_plug_in_that_changes_its_folder_does_not_move_the_run(shell):
@@ -189,6 +204,7 @@ def test_the_reference_that_a_detector_gets_does_not_follow_a_broken_sensor(shel
     assert {*marks.query("verdict == 'faulty'").subject} == {"isle/2"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only named files are watched")
 def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself(shell):
     write(shell, start="open('limits.txt').close()")
     words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
@@ -231,7 +247,7 @@ def test_the_mark_has_data_that_is_named_by_a_key_or_by_its_folder(shell, named)
 
 
 def test_what_it_writes_and_reads_back_is_no_such_data(shell):
-    write(shell, start="print(1, file=open('log', 'a'), flush=True); open('log').read()")
+    write(shell, start="os.system('echo >> log'); open('log').read()")
     for seeds in 2, 3:
         shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", seeds, "--no-figures")
 

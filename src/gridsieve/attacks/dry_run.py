@@ -3,7 +3,6 @@
 This is what knowing the code amounts to, and it works on a user's own policy as well.
 """
 
-from collections.abc import Callable, Sequence
 from typing import Final, final
 
 from gridsieve.attacks.attack import Attack
@@ -14,7 +13,6 @@ from gridsieve.control.sample import Sample
 from gridsieve.scenario.model import Event
 
 Lie = tuple[float, float, float, float]  # in the estimates of voltage and share, and the readings
-Detector = Callable[[Policy], Policy]  # makes one that a neighbor runs, from the island's policy
 
 _VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined grid rests, with no current on its lines
 _BISECTIONS: Final = 8
@@ -26,34 +24,32 @@ _HURRIED: Final = 100  # or so many while the clock runs, when long trials would
 _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
 
 
-def same(policy: Policy) -> Policy:
-    return policy
-
-
 @final
 class Trials:
     """For some events of one node, which share the results: a burst is an event too.
 
     A lie is sized at the start of the first and the end of the last. A scout then tells it from
     the one to the other, ahead of the run, and takes back as much as a detector objects to.
+    An objection that the truth meets too is to the imagined grid, and says nothing of the lie.
     """
 
-    def __init__(
-        self, events: list[Event], rounds: int, hurried: bool, detectors: Sequence[Detector]
-    ) -> None:
+    def __init__(self, events: list[Event], rounds: int, hurried: bool) -> None:
         self._first = min([event.at for event in events], default=0)
         self._until = min(max([event.until or rounds for event in events], default=0), rounds)
-        self._rounds, self._detectors = rounds, detectors
+        self._rounds = rounds
         self._played = _HURRIED if hurried else _REHEARSED
         self._forgiven: dict[Lie, bool] = {}
         self._reached: dict[Lie, float] = {}
-        self._scouts: dict[Lie, _Trial] = {}
+        self._scouts: dict[Lie, list[_Trial]] = {}  # each with one that hears the truth
 
     def forgives(self, attack: Attack, lie: Lie, rounds: int = 1) -> bool:
         """Whether this lie passes for so many rounds, out of the blue."""
         if lie not in self._forgiven:
-            trials = [self._trial(attack, lie, start) for start in self._starts(rounds)]
-            self._forgiven[lie] = not any(one.objects(1.0) for one in trials for _ in range(rounds))
+            self._forgiven[lie] = True
+            for start in self._starts(rounds):
+                trial, control = self._trial(attack, lie, start), self._trial(attack, lie, start)
+                if any(trial.objects(1.0) > control.objects(0.0) for _ in range(rounds)):
+                    self._forgiven[lie] = False
         return self._forgiven[lie]
 
     def reach(self, attack: Attack, lie: Lie) -> float:
@@ -66,19 +62,22 @@ class Trials:
         """The fraction of this lie that has passed so far. Call it once in each round."""
         is_new = lie not in self._scouts
         if is_new:
-            self._scouts[lie] = self._trial(attack, lie, self._starts(_LONG)[0])
-        trial = self._scouts[lie]
-        trial.round = max(trial.round, attack.round)
+            self._scouts[lie] = [self._trial(attack, lie, self._starts(_LONG)[0]) for _ in range(2)]
+        trial, control = self._scouts[lie]
+        trial.round = control.round = max(trial.round, attack.round)
         goal = self._played if is_new else min(trial.round + 2, attack.round + _LONG)
-        while trial.links and trial.round < min(goal, self._until - 1):
-            if trial.objects(trial.crept()):
-                trial.retreat()
+        while trial.link and trial.round < min(goal, self._until - 1):
+            if trial.objects(trial.crept()) > control.objects(0.0):
+                trial.size *= _RETREAT
+                trial.link.judge.note_reinstatement(trial.link.own, trial.link.liar)
         return trial.size
 
     def _bisect(self, attack: Attack, lie: Lie) -> float:
         most = 1.0
         for start in self._starts(_LONG):
             if self._trial(attack, lie, start).passes(most):
+                continue
+            if not self._trial(attack, lie, start).passes(0.0):
                 continue
             most, refused = 0.0, most
             for _ in range(_BISECTIONS):
@@ -94,11 +93,12 @@ class Trials:
         return sorted({first, max(first, self._until - 1 - length)})
 
     def _trial(self, attack: Attack, lie: Lie, start: int) -> "_Trial":
-        """New detectors that have heard the truth up to this round."""
-        judges = [detector(attack.new_policy()) for detector in self._detectors]
-        able = [one for one in judges if one.site.neighbors and type(one).judge is not Policy.judge]
-        trial, lead_in = _Trial([_Link(attack, one) for one in able], lie, start), start - _LEAD_IN
-        for round in [*range(min(lead_in, self._played)), *range(lead_in, start)] if able else []:
+        """A new detector that has heard the truth up to this round."""
+        judge, lead_in = attack.new_policy(), start - _LEAD_IN
+        if not judge.site.neighbors or type(judge).judge is Policy.judge:
+            return _Trial(None, lie, start)
+        trial = _Trial(_Link(attack, judge), lie, start)
+        for round in [*range(min(lead_in, self._played)), *range(lead_in, start)]:
             trial.round = round
             trial.objects(0.0)
         return trial
@@ -106,10 +106,10 @@ class Trials:
 
 @final
 class _Trial:
-    """One lie, told to each kind of detector. False readings do not creep in, but jump."""
+    """One lie, told to any detector that there is. False readings do not creep in, but jump."""
 
-    def __init__(self, links: "list[_Link]", lie: Lie, start: int) -> None:
-        self.links, self._lie, self._start = links, lie, start
+    def __init__(self, link: "_Link | None", lie: Lie, start: int) -> None:
+        self.link, self._lie, self._start = link, lie, start
         self.round, self.size = start, 1.0
 
     def crept(self) -> float:
@@ -117,20 +117,14 @@ class _Trial:
 
     def passes(self, size: float) -> bool:
         self.size = size
-        return not (self.links and any(self.objects(self.crept()) for _ in range(_LONG)))
+        return not (self.link and any(self.objects(self.crept()) for _ in range(_LONG)))
 
     def objects(self, part: float) -> bool:
         """Play a round with this part of the lie."""
         estimates, readings, lie = part * self.size, self.size if part else 0.0, self._lie
         told = estimates * lie[0], estimates * lie[1], readings * lie[2], readings * lie[3]
-        objections = [link.objects(self.round, told) for link in self.links]
         self.round += 1
-        return any(objections)
-
-    def retreat(self) -> None:
-        self.size *= _RETREAT
-        for link in self.links:
-            link.judge.note_reinstatement(link.own, link.liar)
+        return self.link is not None and self.link.objects(self.round - 1, told)
 
 
 @final
@@ -152,12 +146,14 @@ class _Link:
         message.voltage, message.share = _VOLTAGE + lie[2], _SHARE + lie[3]
         message.reference = message.voltage + sender.site.make.droop * message.share
         liar.note_previous(liar.adopt(message, own.round, True))
-        truth = _at_rest(sender, self._theirs, round)
-        truth.est_voltage, truth.est_share = _VOLTAGE, _SHARE
         for other in own.neighbors[1:]:
+            truth = _at_rest(sender, self._theirs, round)
+            truth.sender, truth.est_voltage, truth.est_share = other.index, _VOLTAGE, _SHARE
+            for name in sender.fields():
+                truth[name] = message[name]
             other.note_previous(other.adopt(truth, own.round, True))
-        judge.prepare(own, mine)  # this asks a program
         liar.note_doubt(judge.judge(own, liar), own.round)
+        judge.prepare(own, mine)
         self._scores.clear()
         return liar.doubt is not None
 

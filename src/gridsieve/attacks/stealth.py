@@ -7,7 +7,7 @@ from msgspec import structs
 
 from gridsieve.attacks.attack import Pair, Variants
 from gridsieve.attacks.byzantine import Byzantine
-from gridsieve.attacks.dry_run import Lie, Trials, same
+from gridsieve.attacks.dry_run import Lie, Trials
 from gridsieve.attacks.options import Strategy, Tactic
 from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING, Message
@@ -77,7 +77,7 @@ class Stealth(Byzantine):
         controller: Controller,
         trials: Trials | None = None,
     ) -> None:
-        self._trials = trials or Trials([event], scenario.rounds, True, [same])
+        self._trials = trials or Trials([event], scenario.rounds, True)
         super().__init__(scenario, island, event, controller)
 
     def start(self) -> None:

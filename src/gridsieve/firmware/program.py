@@ -303,9 +303,9 @@ class ProgramProcess:
 
 
 def _is_busy(pid: int) -> bool:
-    """Whether any thread of a process, or of one below it, runs or waits for a disk."""
+    """Whether the main thread of a process, or of one below it, runs or waits for a disk."""
     with suppress(OSError):  # one has just ended
-        return any(kernel.condition(thread)[0] in "RD" for thread in kernel.threads(pid))
+        return any(kernel.condition(one)[0] in "RD" for one in kernel.family(pid))
     return False
 
 

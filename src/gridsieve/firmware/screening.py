@@ -1,8 +1,6 @@
 """A program that screens: it gets its neighbors' values as they came, and is the node's policy."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from functools import partial
 from typing import Final
 
 from gridsieve.control.message import Message
@@ -18,8 +16,7 @@ from gridsieve.control.neighbor import (
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.errors import SimulatorError
-from gridsieve.firmware.program import Pipes, ProgramProcess, of_node, state
-from gridsieve.scenario.model import Program, Scenario
+from gridsieve.firmware.program import ProgramProcess, state
 from gridsieve.scenario.programs import BOTH_SCREEN
 
 _HEARINGS: Final = 20  # as many as `caught` gives a program to isolate a steady liar itself
@@ -95,21 +92,3 @@ class ProgramPolicy(Policy):
 
     def steer(self, own: Own, message: Message) -> float:
         return self._setpoint
-
-
-def detectors(scenario: Scenario, nodes: Iterable[str]) -> list[Callable[[Policy], Policy]]:
-    """For each kind of detector that these nodes run, a way to make one from the policy."""
-    programs = [of_node(scenario, node) for node in nodes]
-    screening = [one if one and one.screens else None for one in programs]
-    kinds = {tuple(one.command) if one else (): one for one in screening}
-    return [partial(_copy, one) for one in kinds.values()]
-
-
-def _copy(program: Program | None, policy: Policy) -> Policy:
-    """A program's copy ends when it is dropped."""
-    if program is None:
-        return policy
-    try:
-        return ProgramPolicy(ProgramProcess(Pipes(program), policy.site, False), policy)
-    except SimulatorError as error:
-        raise SimulatorError(f"stealth started a copy to try its lies on; {error}") from None

@@ -30,6 +30,7 @@ from gridsieve.system.children import Ended, Helper
 Result = TypeVar("Result")
 
 _ALLOCATOR_THREAD = b"jemalloc_bg_thd\n"  # importing PyArrow, or pandas, starts one
+_GENERATORS = "Random", "RandomState", "Generator"
 _ARROWS_READERS = {"pyarrow.parquet", "pyarrow.csv", "pyarrow.feather"}
 
 
@@ -73,7 +74,8 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
     for file in untried:
         with Helper(be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
-                keeps &= helper.call(_serves_many_runs, named[file], timeout_s=START_S)
+                draws = helper.call(_first_draws, named[file], timeout_s=START_S)
+                keeps = keeps and draws is not None and _are_seeded(named[file], draws)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
                 _reached[Path(file)] = helper.call(_modules_in, named[file], found)
@@ -119,7 +121,7 @@ def keep(file: str, data: list[str]) -> None:
 
 def _being_read() -> list[str]:
     read = (os.readlink(f"/proc/self/fd/{one}") for one in kernel.read_files())
-    return [file for file in read if not file.startswith(imports.THE_MACHINES)]
+    return [file for file in read if not file.startswith(("/proc/", "/sys/"))]
 
 
 def _exclusive() -> set[int]:
@@ -154,8 +156,19 @@ def _survives_a_fork(spec: str, is_live: bool = False) -> bool:
     return _held(is_live) <= before
 
 
-def _serves_many_runs(spec: str) -> bool:
-    """Load it, in a process that then ends. Forks would lose a seed, or repeat a generator."""
+def _are_seeded(spec: str, draws: list[object]) -> bool:
+    """Forks would all repeat the draws of a generator that is not."""
+    if not draws:
+        return True
+    with Helper(be_silent) as helper:
+        return helper.call(_first_draws, spec, timeout_s=START_S) == draws
+
+
+def _first_draws(spec: str) -> list[object] | None:
+    """Load it, in a process that then ends, and draw from each generator among its globals.
+
+    None if each run must load it in any case. A fork would lose a seed that it gives ``random``.
+    """
     seed, calls = random.seed, []
 
     def noted(*given: Any, **named: Any) -> None:
@@ -164,8 +177,12 @@ def _serves_many_runs(spec: str) -> bool:
 
     random.seed = noted
     inherited = _exclusive()
-    survives = _survives_a_fork(spec) and not any(map(_is_locked, _exclusive() - inherited))
-    return survives and not (calls or any(hasattr(type(one), "shuffle") for one in _globals(spec)))
+    if not _survives_a_fork(spec) or any(map(_is_locked, _exclusive() - inherited)):
+        return None
+    if _exclusive() - inherited:  # its log matters more than its draws
+        return []
+    makers: list[Any] = [one for one in _globals(spec) if type(one).__name__ in _GENERATORS]
+    return None if calls else [one.random() for one in makers if "random" in type(one).__module__]
 
 
 def _modules_in(spec: str, stated: dict[str, Path]) -> dict[str, Path]:

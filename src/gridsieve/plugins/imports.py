@@ -1,6 +1,7 @@
 """The user's own modules, as opposed to those that are installed."""
 
 import ast
+import hashlib
 import json
 import os
 import re
@@ -15,13 +16,9 @@ from pathlib import Path
 from tempfile import TemporaryFile
 from types import SimpleNamespace
 
-from gridsieve.plugins import opens
-from gridsieve.plugins.identity import file_digests
-
 _INSTALLED = {"site-packages", "dist-packages"}
 _EDITS_PATH = re.compile(rb"sys\.path|from sys import|addsitedir")
 _STANDARD = Path(os.__file__).parent
-THE_MACHINES = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/lib", "/usr/share/", f"{_STANDARD}/"
 
 
 def is_local(name: str, file: object) -> bool:
@@ -83,43 +80,26 @@ def origin(name: str) -> str | None:
 
 
 @contextmanager
-def witnessed(scratch: Path, has_files: bool) -> Iterator[dict[str, str]]:
-    """Fills in, by file, the digest of each local module that this process or a fork imports.
-
-    Likewise of the data that plug-in files read, unless that is written meanwhile.
-    """
+def witnessed(scratch: Path) -> Iterator[dict[str, str]]:
+    """Fills in, by file, the digest of each local module that this process or a fork imports."""
     found: dict[str, str] = {}
-    seen: set[tuple[str, bool]] = set()
     with TemporaryFile("a+b", buffering=0, dir=scratch) as log:
-
-        def note(file: Path, is_output: bool = False) -> None:
-            content = "" if is_output else file_digests([str(file)]).get(str(file))
-            for one in {file, file.resolve()}:  # a link may be moved, or be a worker's own
-                log.write(f"{json.dumps([str(one), content])}\n".encode())
 
         def look(name: str, path: Sequence[str] | None, target: object = None) -> None:
             with suppress(OSError, ValueError):  # the import's own affair, or the log is closed
                 if (spec := PathFinder.find_spec(name, path)) and is_local(name, spec.origin):
-                    note(Path(str(spec.origin)).absolute())
-
-        def see(path: str, is_output: bool) -> None:
-            is_new = (path, is_output) not in seen and not path.startswith(THE_MACHINES)
-            if is_new and opens.is_by_a_plug_in() and (is_output or is_local("", path)):
-                seen.add((path, is_output))
-                note(Path(path), is_output)
+                    file = Path(str(spec.origin)).absolute()
+                    content = hashlib.sha256(file.read_bytes()).hexdigest()
+                    for one in {file, file.resolve()}:  # a link may be moved, or be a worker's own
+                        log.write(f"{json.dumps([str(one), content])}\n".encode())
 
         sys.meta_path.insert(0, witness := SimpleNamespace(find_spec=look))
-        if has_files:
-            opens.watch(see)
         try:
             yield found
         finally:
-            opens.watch()
             sys.meta_path.remove(witness)
         log.seek(0)
-        notes = list(map(json.loads, log.read().splitlines()[::-1]))  # the first counts
-        outputs = {file for file, content in notes if not (content or file.endswith(".py"))}
-        found.update(one for one in notes if one[1] and one[0] not in outputs)
+        found.update(map(json.loads, log.read().splitlines()[::-1]))  # the first counts
 
 
 def _parsed(file: Path) -> ast.Module:

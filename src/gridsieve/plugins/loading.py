@@ -22,7 +22,7 @@ from gridsieve.scenario.plants import FMU_SUFFIX
 
 T = TypeVar("T")
 
-MODULE = "gridsieve_plugin"
+_MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
 
 KEPT: dict[Path, Callable[[], bytes]] = {}  # gives a file's text as it was when the run began
@@ -114,7 +114,7 @@ def _unit(spec: str, file: Path) -> type:
 @cache
 def _run(path: Path) -> dict[str, Any]:
     """Runs a file once in a process, as a module in which annotations can be looked up."""
-    module = ModuleType(f"{MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
+    module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
     exec(compile(KEPT.get(path, path.read_bytes)(), path, "exec"), vars(module))

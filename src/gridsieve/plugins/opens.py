@@ -5,9 +5,6 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
-from types import FrameType
-
-from gridsieve.plugins.loading import MODULE
 
 _add_hook = cache(sys.addaudithook)  # which cannot be undone
 _watchers: list[Callable[[str, bool], object]] = []
@@ -20,20 +17,10 @@ def watch(*watchers: Callable[[str, bool], object]) -> None:
         _add_hook(_hear)
 
 
-def is_by_a_plug_in() -> bool:
-    """Whether a plug-in's file is among the callers, and no import lies between."""
-    frame: FrameType | None = sys._getframe()
-    while frame and "importlib._bootstrap" not in frame.f_code.co_filename:
-        if str(frame.f_globals.get("__name__")).startswith(MODULE):
-            return True
-        frame = frame.f_back
-    return False
-
-
 def _hear(event: str, given: tuple[object, ...]) -> None:
     for watcher in _watchers if event == "open" else ():
         path, _, flags = given
         if isinstance(path, str | bytes | os.PathLike) and isinstance(flags, int):
-            is_output = bool(flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC | os.O_EXCL))
+            is_output = bool(flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL))
             with suppress(OSError, ValueError):  # the caller's own affair
                 watcher(os.path.abspath(os.fsdecode(path)), is_output)

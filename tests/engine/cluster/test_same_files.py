@@ -9,7 +9,8 @@ from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
-from gridsieve.plugins.identity import Writes, named_files
+from gridsieve.plugins import opens
+from gridsieve.plugins.identity import Writes, named_files, note_outputs, noted_outputs
 
 pytestmark = pytest.mark.serial
 
@@ -124,3 +125,13 @@ def test_an_edit_that_is_still_in_sqlites_log_counts(tmp_path, monkeypatch):
         assert named_files(given) == before
         editor.execute("create table gains (x)")
         assert named_files(given) != before
+
+
+@pytest.mark.parametrize(("mode", "is_output"), [("a+", False), ("a", True), ("w+", True)])
+def test_so_is_one_that_is_opened_for_reading_later(tmp_path, mode, is_output):
+    note_outputs({"table": [str(tmp_path / "table")]}, tmp_path / "notes")
+    try:
+        (tmp_path / "table").open(mode).close()
+    finally:
+        opens.watch()
+    assert ("table" in noted_outputs(tmp_path / "notes")) == is_output

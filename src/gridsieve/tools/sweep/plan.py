@@ -167,7 +167,7 @@ class SweepPlan:
         self._inputs.check()
 
     def changed_import(self, outcomes: Iterable[RunFigures]) -> str | None:
-        """A module or data that these runs read, and that other runs did or would find changed.
+        """A module that these runs imported, and that other runs did or would find changed.
 
         Only a run can tell which file its code means, once that has edited the path.
         """

@@ -70,7 +70,7 @@ class RunFigures(Struct, kw_only=True):
     islands_outside_assumptions: int | None = None
     error: str | None = None
     detection: Detection | None = None
-    imported: dict[str, str] = {}  # by file, the digests of the local modules and data that it read
+    imported: dict[str, str] = {}  # by file, the digests of the local modules that the run imported
 
     def repeats(self, other: "RunFigures") -> bool:
         """Whether it is the same result, once stored. Only a worker's first run imports."""
@@ -134,7 +134,7 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
 
 
 def _witnessed(job: SweepJob, scratch: Path) -> RunFigures:
-    with imports.witnessed(scratch, bool(plugins.files(job.scenario))) as imported:
+    with imports.witnessed(scratch) as imported:
         figures = _figures(job, scratch)
     figures.imported = imported
     return figures
