@@ -268,3 +268,10 @@ def test_a_clock_is_read_as_each_locale_writes_it(site, date, clock):
 def test_times_that_a_spreadsheet_has_rounded_together_are_refused(site):
     with pytest.raises(InputError, match="rounded by a spreadsheet"):
         site.day(table("time,shop", "1.77241E+09|1.77241E+09|1.77242E+09|1.77242E+09"), **KW)
+
+
+@pytest.mark.parametrize("span", ["0{}-0{}", "0{}00-0{}00"])
+def test_no_span_without_colons_is_taken_for_an_offset(site, span):
+    spans = "|".join("2026-03-02 " + span.format(hour, hour + 1) for hour in range(4))
+    with pytest.raises(InputError, match="spans of time"):
+        site.day(table("time,shop", spans), **KW)

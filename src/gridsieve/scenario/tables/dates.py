@@ -40,7 +40,13 @@ def sample(rows: Sequence[T]) -> list[T]:
 
 def may_be_spans(texts: Sequence[str]) -> bool:
     """As 06:00-07:00 is, if there are more ends than a zone has offsets: one a day, two a year."""
-    spans = [*filter(None, map(_SPAN.fullmatch, [*texts[:_SAMPLE], *sample(texts)]))]
+    some = [*texts[:_SAMPLE], *sample(texts)]
+    if (
+        len({one.utcoffset() for text in some if (one := parse(None, text)) and one.utcoffset()})
+        > 2
+    ):
+        return True  # ISO needs no colon, as in 06-07
+    spans = [*filter(None, map(_SPAN.fullmatch, some))]
     return len({span["end"] for span in spans}) > 1 + any(span["date"] for span in spans)
 
 
