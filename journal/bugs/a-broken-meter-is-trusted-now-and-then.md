@@ -10,4 +10,6 @@ A model that tested the fixes saw it at a meter. I broke one meter's voltmeter i
 
 My first rule for noise asked for four leaps, and a converter that tripped twice beside a small `spoof` gave those. It now takes seven, while no far end is heard to leap.
 The tests are `test_a_broken_meter_is_faulty_in_time_and_stays_so` and `test_a_node_stays_outvoted_when_a_witnesss_line_falls_idle`.
-A fault at the edge of what `line_error` can hide may still come and go.
+
+**Open:** a meter is `trusted` again once a heavier load lets `line_error` hide its bias. [Two worlds](../../tests/control/test_two_line_worlds.py) give every node the same samples: in the other, the line has less resistance than drawn, and the meter is mended as the load steps.
+The expected failure is `test_such_a_meter_stays_faulty`.

@@ -14,6 +14,17 @@ I weighed two other rules, and ran neither. To drop the blame once the meter is 
 To weigh the two moves from the start would delay the mark of a bias that a sag offsets in part. A test pins each of these.
 
 The price: a true bias that a sag has offset for over 25 rounds counts again only once the sag is about half undone. [That mark was late before](a-load-step-delays-a-meters-mark.md), too.
-A liar can still mislead the meter if the bus later moves by about half the lie, against it, and stays there.
 
-The tests are `test_a_passing_move_that_a_liar_hid_does_not_make_a_later_one_the_meters_own` and the three after it, in `tests/control/test_control_meter.py`.
+The tests are `test_a_passing_move_that_a_liar_hid_does_not_make_a_later_one_the_meters_own` and those after it, in `tests/control/test_control_meter.py`.
+
+## A later move against the lie
+
+A liar could still mislead the meter if the bus later moved by half the lie, against it, and stayed there. A model that reviewed the journal noted that, and directed runs showed it.
+From its own samples the meter cannot tell that from a bias which a sag has offset. But the island often can, since the liar's other far ends doubt it too.
+So a far end that the signed doubts have named begins no mark. It ends none either, or a far end that turned liar would clear a broken meter.
+
+In 450 fresh runs in which a liar hides a load step's sag, and limits later bring another, 114 had a false alarm. With this and [the next mend](a-small-lie-made-a-shared-fall-a-meters-own.md), 79 of those have none, and no run has a new one.
+In the two of the rest that I read, the hidden sag itself lasted 25 rounds, before the doubts were signed.
+
+**Open** where nobody else can name the liar. `test_so_does_one_that_hid_a_passing_sag_if_the_bus_later_sinks_for_good` runs two worlds with the same samples at every node.
+The expected failure is `test_nor_does_one_that_nobody_can_name`.

@@ -18,4 +18,18 @@ That wait is now in. Each far end must have been at odds with the node both befo
 | two faults that cancel, or a broken meter: `caught` is broken | 9 | 9, the same runs |
 
 The test is `test_a_repair_and_a_new_liar_do_not_outvote_a_node_that_hears_of_the_repair_late`.
-A node beyond the far end counts as a witness without that repeat. By the code, a false drop that it signs just after the far end's repair could still outvote a node. No run has shown that.
+
+A node beyond the far end counted as a witness without that repeat. Directed runs showed that its false drop, signed just after the far end's repair, outvoted a healthy node too.
+A witness now counts only once the far end has been at odds again since the witness first spoke. The far end signs afresh for that.
+My first form counted from the witness's newest word, so a witness that kept signing kept the vote open.
+
+| fresh directed runs | failed before | mended | newly broken |
+|---|---|---|---|
+| 60 with a repair and a new fault beyond it: the healthy node doubts itself | 28 | 28 | 0 |
+| 600 with two faults that cancel at the end of a row: `caught` is broken | 2 | 0 | 3 |
+
+In those three the far end is no neighbor, so only its signed readings count. In a like run that I traced, it had used up its turns. A late mark is the lesser harm.
+The test is `test_nor_do_a_repair_and_a_new_fault_beyond_that_far_end`.
+
+**Open:** two far ends that are no neighbors, and are broken in turn, each only in the rounds in which it signs. All that the node hears of them is then false, as if both lied at once.
+Asking for more repeats would not help, since they can go on so. The expected failure is `test_nor_do_two_far_ends_that_are_broken_in_turn_and_only_as_they_sign`.

@@ -4,7 +4,7 @@ import pytest
 from control_rig import setting
 from test_control_rest import all_is_well, chain, event, written
 
-from gridsieve import commission
+from gridsieve import api, commission
 from gridsieve.control.sample import Sample
 from gridsieve.control.sensing.meter import MeterCheck
 from gridsieve.control.sensing.sensors import Sensors
@@ -98,7 +98,7 @@ def test_no_meter_blames_itself_as_its_island_collapses_beside_a_liar():
     assert attempt(case).false_alarms == 0
 
 
-def blames(near, far):
+def blames(near, far, named_at=None):
     """The rounds in which a meter calls itself faulty. Each end moves by {round: step}."""
     meter, sensors = between_two_far_ends()
     for round in range(AT + 200):
@@ -108,6 +108,7 @@ def blames(near, far):
         )
         sensors.sense(Sample(round, mine, round * 1e-7, 1.0, 1.0, [-0.1, -0.1], True, True))
         meter.compare(0, round, theirs)
+        meter.discredit([round == named_at, False, False])
         if meter.fails(round):
             yield round
 
@@ -122,6 +123,35 @@ def test_a_passing_move_that_a_liar_hid_does_not_make_a_later_one_the_meters_own
 def test_a_bias_that_a_long_sag_has_offset_is_still_marked_when_the_sag_ends():
     true = {AT + 3: -0.05, AT + 100: 0.05}
     assert next(blames(true | {AT: 0.05}, true)) == next(blames({AT + 100: 0.05}, {}))
+
+
+def test_a_far_end_that_the_others_have_named_begins_no_mark_and_ends_none():
+    near, far = {AT: 0.05, AT + 3: -0.05, AT + 100: 0.03}, {AT + 3: -0.05, AT + 100: 0.03}
+    assert list(blames(near, far, named_at=AT + 50)) == []
+    assert list(blames(near, far, named_at=AT + 130)) == list(blames(near, far)) != []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bias in a sag looks the same")
+def test_nor_does_one_that_nobody_can_name():
+    far = {AT + 3: -0.05, AT + 100: 0.03}
+    assert list(blames(far | {AT: 0.05}, far)) == []
+
+
+def test_no_meter_blames_itself_for_a_lasting_sag_long_after_a_named_liar_hid_a_passing_one():
+    lie = event(100, "hijack", "a", attack="byzantine", options={"first": {"voltage": 0.03}})
+    sags = event(100, "load", "abcd", scale=3.5), event(190, "limit", "abcd", max_kw=36)
+    island = {"plain": [("x", 10)], "meters": [{"name": "m", "bus": "x"}]}
+    links = ["ab", "ac", "ad", "bc", "bd", "cd", "ma", "mc"]
+    loads = {"a": 4, "b": 12, "c": 12, "d": 12}
+    case = written(loads, chain("xabcd", 0.02), lie, *sags, rounds=260, links=links, **island)
+    assert attempt(api.build(case)).false_alarms == 0
+
+
+@pytest.mark.parametrize("hidden", [0.008, 0.011])
+def test_a_small_lie_does_not_make_a_move_of_both_ends_the_meters_own(hidden):
+    fall = {AT + 1 + round: -0.003 for round in range(20)}
+    assert list(blames(fall | {AT: -hidden}, fall)) == []
+    assert list(blames(fall | {AT: -0.021}, fall)) == list(blames({AT: -0.021}, {})) != []
 
 
 def test_a_sag_that_offsets_most_of_a_bias_does_not_delay_its_mark():
@@ -156,8 +186,24 @@ def test_a_reinstated_meter_need_not_wait_for_its_far_ends_heartbeats(at):
     assert all_is_well(reinstated_with_a_bias(at, lie)).promises["caught"] == "held"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its doubts could have been its malware's"
-)
 def test_a_faulty_meter_that_was_never_hijacked_stays_faulty_through_a_reinstatement():
     all_is_well(reinstated_with_a_bias(200))
+
+
+def test_so_does_one_that_only_its_far_ends_votes_had_shown_to_be_faulty():
+    case = reinstated_with_a_bias(200)
+    case["event"][0]["at"] = 0
+    all_is_well(case)
+
+
+@pytest.mark.parametrize("cleaned", ["m", "abcm"])
+@pytest.mark.parametrize("mended", [{}, {"until": 200}])
+def test_a_meter_with_one_far_end_is_faulty_after_a_reinstatement_until_it_is_mended(
+    cleaned, mended
+):
+    bias = event(100, "sensor", "m", sensor="voltage", fault="bias", size=0.05) | mended
+    events, links = (bias, event(200, "reinstate", cleaned)), ["ab", "bc", "ca", "cm", "bm"]
+    island = {"links": links, "plain": [("x", 10)], "meters": [{"name": "m", "bus": "x"}]}
+    island["plain"].append(("p", 10))
+    case = written(dict.fromkeys("abc", 20), chain("xapbc", 0.03), *events, rounds=420, **island)
+    assert all_is_well(case).promises["caught"] == "held"

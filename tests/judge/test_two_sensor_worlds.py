@@ -48,3 +48,23 @@ def test_a_far_end_that_hides_a_sag_looks_like_a_meters_own_broken_voltmeter(tmp
     verdict = own.judge()
     assert verdict.promises["caught"] == "held" and "stale" not in dict(broken(verdict))
     assert hidden.judge().false_alarms > 0
+
+
+def test_so_does_one_that_hid_a_passing_sag_if_the_bus_later_sinks_for_good(tmp_path):
+    exact = {"voltage_error": 0, "current_error": 0, "line_error": 0}
+    same = {"isle": spur(), "rounds": 450, "sensors": exact}
+
+    def loads(*moves):
+        """Each gives a round, and how much of the load at p has then moved to a."""
+        yield event(0, "trip", "i/a")
+        for at, part in moves:
+            yield event(at, "load", "i/p", scale=2.0 - part)
+            yield event(at, "load", "i/a", scale=1.0 + 2.0 * part)
+
+    moves = loads((0, 1.0), (253, 0.0), (350, 0.8))
+    own = world(tmp_path / "own", *moves, bias("m", "voltage", -SAG), **same)
+    moves = loads((0, 1.0), (250, 2.0), (253, 1.0), (350, 1.8))
+    hides = bias("a", "voltage", SAG), bias("a", "line", SHARE)
+    hidden = world(tmp_path / "hidden", *moves, *hides, **same)
+    assert np.allclose(samples(own), samples(hidden), rtol=0, atol=1e-6)
+    assert last_mark(own, "i/c", "i/m") == last_mark(hidden, "i/c", "i/m") == "faulty"

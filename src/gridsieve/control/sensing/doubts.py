@@ -84,9 +84,11 @@ class Doubts:
         self._missed_at = vec[i64]([NEVER] * size)  # of the newest that broke it
         self._sided_at = vec[i64]([NEVER] * size)  # of the newest reading or message that kept it
         self._witnesses: dict[int, Reading] = {}  # that side with one, from a line beyond it
+        self._witness_from: dict[int, int] = {}  # the date since which each has done so
         self._unheard: list[Reading] = []  # that may do so, until this node has their date's sample
         self._quarrels: set[tuple[int, int]] = set()  # in which this node has been one
         self._outvoted = False  # more of them did so at once than can be wrong
+        self._recount_until: i64 = NEVER  # a reinstatement voided those votes, and new ones are due
         self._meter = MeterCheck(site, sensors) if site.index >= site.grid.converters else None
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
@@ -120,7 +122,7 @@ class Doubts:
             if self._any_at_odds and far in self._at_odds:
                 miss = self._miss(far, date, voltage, far, voltage)
                 self._note_side(far, date, miss)
-                if miss > 0.0 and self._missed_at[far] < max(self._at_odds.values()) <= date:
+                if miss > 0.0 and self._missed_at[far] < self._last_vote() <= date:
                     self._missed_at[far], self._mine_until = date, NEVER
 
     def watch_reading(
@@ -167,8 +169,10 @@ class Doubts:
             self._clear(other)
         if node == self._me:
             self._witnesses.clear()
-        if self._meter is not None and (node == self._me or self._lines_to[node]):
-            self._meter = MeterCheck(self._site, self._sensors)
+            if self._outvoted:
+                self._recount_until = self._sensors.round + FLOOD_ROUNDS
+        if self._meter is not None:
+            self._meter.note_reinstatement(node)
         if node >= self._grid.converters and self._is_wired[node]:
             self.summoned_at = self._sensors.round + 1  # a meter has only its far ends to go by
         self._witnesses.pop(node, None)
@@ -202,7 +206,8 @@ class Doubts:
         if self._outvoted and date >= self._mine_until:  # as after a pause
             self._take_stock(date)
         guessed = self._meter is not None and self._meter.fails(date)
-        return self._sensors.faulty_at(date) or self._outvoted or guessed
+        outvoted = self._outvoted or date < self._recount_until
+        return self._sensors.faulty_at(date) or outvoted or guessed
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed.
@@ -240,6 +245,8 @@ class Doubts:
         for node, wired in enumerate(self._grid.wired):
             others = opponents.get(node, nobody)
             self.disputed[node] = any(far in others and not self.named[far] for far in wired)
+        if self._meter is not None:
+            self._meter.discredit(self.named_by_others)
         return True
 
     def why(self, node: int) -> str:
@@ -294,8 +301,14 @@ class Doubts:
         spanning = [n for n, since in self._at_odds.items() if since <= date <= self._missed_at[n]]
         voters = {node for node in spanning if self._sided_at[node] < date}
         since = max([self._at_odds[node] for node in voters], default=_NOT_YET)
-        voters.update([node for node, each in self._witnesses.items() if each.date >= since])
+        for node, witness in self._witnesses.items():
+            if since <= witness.date and self._witness_from[node] <= date:
+                voters.add(node)
         return refuted(self._grid, self._me, voters)
+
+    def _last_vote(self) -> i64:
+        """The date since which all far ends have been at odds, and all witnesses have spoken."""
+        return max([*self._at_odds.values(), *[self._witness_from[n] for n in self._witnesses]])
 
     def _far_ends(self) -> set[int]:
         """Those that this node doubts."""
@@ -329,7 +342,10 @@ class Doubts:
             self._early[origin], self._any_early = (date, voltage), True
             return
         miss = self._miss(origin, date, voltage, origin, voltage)
-        self._agreed_at[origin] = date if -inf < miss <= 0.0 else i64(NEVER)
+        agrees, last = -inf < miss <= 0.0, self._agreed_at[origin]
+        if agrees and any(last < self._missed_at[far] <= date for far in self._at_odds):
+            self.summoned_at = max(self.summoned_at, date)  # only then does that witness count
+        self._agreed_at[origin] = date if agrees else i64(NEVER)
         if self._meter is not None:
             self._meter.compare(origin, date, voltage)
         if miss > 0.0:
@@ -351,6 +367,8 @@ class Doubts:
 
         A witness whose line has fallen idle takes nothing back, unless this voltage has moved.
         """
+        if witness.origin not in self._witnesses:
+            self._witness_from[witness.origin] = witness.date
         if not self._outvoted:
             self._witnesses.pop(witness.origin, None)
         if max(self._agreed_at) > witness.date - READING_LIFE_ROUNDS:

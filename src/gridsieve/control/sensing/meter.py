@@ -74,6 +74,11 @@ class End:
         """The fault is at that end, until they agree again."""
         self._anchored = self._blamed = self._lasted = False
 
+    def discredit(self) -> None:
+        """The far end is known not to be healthy, so its word can begin no mark."""
+        if not self._lasted:
+            self.forget()
+
     def hear(self, now: Pair) -> None:
         """Take a pair that is too unclear to blame an end. It may still bear the meter out."""
         telling = not self._blamed and (self._anchored or now.inductive <= self._blur)
@@ -146,15 +151,22 @@ class End:
         if self._blamed and heard_at < min(self._jumped_at, round - READING_LIFE_ROUNDS):
             self.forget()
         move = self._move_from(self._anchor, near, current)
+        unshared = self._disputed() + max(self._move_from(self._word, near, current), 0.0)
         if move <= _LEAST_MOVE:
             self._back_at = self._still_at = round
-        elif borne_until > self._back_at or self._has_strayed_further(move):
+        elif borne_until > self._back_at or unshared <= _LEAST_MOVE or self._has_strayed(move):
             self._still_at = round
         lasts = self._blamed and round - self._still_at >= _PASSING_ROUNDS
         self._lasted = lasts or (self._lasted and borne_until < round)
-        return self._lasted
+        return self._lasted and self.disagreed_at > NEVER
 
-    def _has_strayed_further(self, move: float) -> bool:
+    def _disputed(self) -> float:
+        """The most of the meter's move that the far end, by its newest word, has not made too."""
+        word, anchor = self._word, self._anchor
+        rise = (word.near - anchor.near) - (word.far - anchor.far)
+        return abs(rise - self._resistance * (word.current - anchor.current)) + word.inductive
+
+    def _has_strayed(self, move: float) -> bool:
         """Once the move that it was blamed for has passed, the meter's next is weighed afresh."""
         passed = self._blamed and self._back_at - self._blamed_at > _PASSING_ROUNDS
         return passed and abs(self._newest.far - self._anchor.far) > move + self._blur
@@ -243,6 +255,18 @@ class MeterCheck:
         for end in self._ends:
             if end.node == node:
                 end.forget()
+                end.disagreed_at = self._doubted_at = NEVER
+
+    def discredit(self, named: list[bool]) -> None:
+        """Take, by node, whom the others' doubts have named."""
+        for end in self._ends:
+            if named[end.node]:
+                end.discredit()
+
+    def note_reinstatement(self, node: i64) -> None:
+        """Malware may have made up a dispute, so that renews no mark until it is heard anew."""
+        for end in self._ends:
+            if node in (self._me, end.node):
                 end.disagreed_at = self._doubted_at = NEVER
 
     def fails(self, date: i64) -> bool:
