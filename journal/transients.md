@@ -159,7 +159,7 @@ These are the seeds 70,000 to 70,999 with `--told`, which guided no change. A no
 
 A hum of 0.15 ranges over twice the least fault of an ammeter, and hides such a fault. Only a sensor that averages would show it.
 The one false doubt is of a converter that feeds 0.9 of its output current forward and filters its droop over 16 ms. Its current ranges over 0.31 and its voltage over 0.0003, which is just what a noisy ammeter gives.
-Three such converters were doubted in the runs with hum and a fault too. [That is mended](bugs/an-inverters-ripple-passed-for-a-noisy-ammeter.md). One run without hum, 70062, has a doubt with or without peak detectors, as a voltmeter breaks in the round of a load step. I did not trace it further.
+Three such converters were doubted in the runs with hum and a fault too. [That is mended](bugs/an-inverters-ripple-passed-for-a-noisy-ammeter.md). One run without hum, 70062, has a doubt with or without peak detectors. [That is mended too](bugs/a-far-converters-droop-broke-ohms-law.md).
 
 `fuzz --hardware` had no false alarm on the 2,000 seeds from 98,000,000. Its 26 failures, three of them of `caught`, are all failures of the same kinds without peak detectors.
 The next 2,000, from 99,000,000, had 23 failures and no false alarm. One [broke `range`](bugs/another-converters-steps-biased-an-asked-share.md). After that mend, 2,000 from 99,100,000 had 17, all of `agreement` or `safe`.

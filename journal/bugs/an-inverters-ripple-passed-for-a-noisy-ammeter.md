@@ -23,3 +23,17 @@ A line is now taken to carry as much ripple as any converter shows beyond its ow
 - A load's brief, random spikes give the samples and the ranges of a noisy ammeter.
 
 The tests are `test_nor_does_one_that_a_stiff_converter_carries_alone` and `test_its_lines_may_carry_a_converters_ripple_but_not_its_mere_move`.
+
+## A plain hum without peak detectors
+
+The first of those worlds needs an alias as large as a fault that must be named. But a node doubted itself at about a quarter of that.
+A node whose samples have never had a ripple now leaves the difference as room: 0.6 of the least fault, less twice what its data sheet allows.
+
+| fresh runs of `experiments/transients.py` | before | mended | newly broken |
+|---|---|---|---|
+| 143 with hum, from seed 81,000: a false doubt | 46 | 17 | 0 |
+| 241 faults, from seed 82,000: marked after over 40 rounds | 7 | 0 | 1 |
+
+The price is that such a node, and `screen` on a log with no ripple, can miss faults that are smaller than `caught` names.
+On 54 other runs with hum, 0.8 in place of 0.6 took the false doubts from 14 to 6, and a fixed room of half the least fault took them to 2. But at 0.8 four tests of a timely mark failed, and at 0.7 two.
+**Open** for a louder hum. `test_without_them_a_node_leaves_a_hum_the_room_that_the_least_fault_spares` has two mended cases, and one expected failure.

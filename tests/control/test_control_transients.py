@@ -261,6 +261,11 @@ def test_nor_does_a_filtered_droop_under_loads_that_leap(seed, told):
     assert not wronged
 
 
+def test_nor_does_a_far_converter_that_droops_by_its_step_until_a_long_line_takes_over():
+    _, wronged, _ = drawn.trial(drawn.Setting(faults=True, told=True, peaks=True), 70062)
+    assert not wronged
+
+
 def false_alarms_at_10_hz(seed, rounds):
     case = generate_wide(seed)
     case.islands[0].dynamics, case.converters.voltage_loop_hz = True, 10.0
@@ -332,6 +337,16 @@ def test_a_hum_explains_a_sines_moves_and_little_of_noise(noise, least, most):
     hum = Hum()
     left = sum(hum.unforeseen(1.0, float(change)) for change in np.diff(samples))
     assert least <= left / abs(samples[2:] - samples[:-2]).sum() <= most
+
+
+TOO_LOUD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bias")
+
+
+@pytest.mark.parametrize(
+    ("hz", "size"), [(99.5, 0.06), (100, 0.12), pytest.param(99.5, 0.15, marks=TOO_LOUD)]
+)
+def test_without_them_a_node_leaves_a_hum_the_room_that_the_least_fault_spares(hz, size):
+    assert_nobody_is_doubted(on_lc_plant(DESIGNS["long lines"], lambda _: 0, hum=(size, hz)), 250)
 
 
 def test_without_them_its_alias_passes_for_a_fault():

@@ -183,10 +183,10 @@ def test_notices_that_cannot_be_synced_are_not_handed_to_a_controller():
 
 def test_a_later_format_is_refused_by_name(tmp_path):
     record = bytearray(store.StoredPage(2, 0, 1, 1, 0, b"x").encode())
-    record[8] = 2
+    record[8] = 3
     record[:4] = zlib.crc32(record[4:]).to_bytes(4, "little")
     (tmp_path / "store").write_bytes(bytes(2 * PAGE) + record)
-    with pytest.raises(InputError, match=r"store: the store has format 2"):
+    with pytest.raises(InputError, match=r"store: the store has format 3"):
         store.read(tmp_path)
 
 

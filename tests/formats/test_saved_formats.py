@@ -37,6 +37,20 @@ def test_a_store_of_format_1_opens_and_takes_more():
     assert store.parse(file.read()) == (1.0625, [*NOTICES, b"one more"], False)
 
 
+@pytest.mark.parametrize(
+    ("name", "held"), [("store-1", b""), ("store-2", bytes(range(32)))], ids=["1", "2"]
+)
+def test_a_store_of_either_format_takes_a_memory_of_any_length(name, held):
+    file = MemoryFile((HERE / name / "store").read_bytes())
+    for round, memory in enumerate([b"m" * 40, b"short", b""], 200):
+        opened = store.Store(file)
+        assert (opened.found, opened.memory) == ((1.046875, NOTICES, False), held)
+        opened.write(round, 1.046875, [], memory=memory)
+        opened.sync()
+        held = memory.ljust(40, b"\0")
+    assert not store.parse(file.read()).damaged
+
+
 @pytest.fixture(params=["run-1", "run-2", "log-2", "run-2b", "log-2b", "run-3"])
 def folder(request, tmp_path):
     """The same small attack in each: four converters, of which the mill lies."""

@@ -28,6 +28,7 @@ class Shadow:
             None if isnan(committed) else committed,
             [record.signed for record in real.isolation.records.values()],
         )
+        self.controller.sensors.recall(real.sensors.memory())
         self._attack = attack
         self._spare = Frame()
         self._datagrams: list[bytes] = []

@@ -30,7 +30,7 @@ from zlib import crc32
 from gridsieve.errors import InputError
 from gridsieve.records.files import File, RealFile, Sink
 
-FORMAT: Final = 1
+FORMAT: Final = 2  # of a setpoint's page with the sensors' memory; all others have format 1
 FILE_NAME: Final = "store"
 PAGE: Final = 4096
 WORKING_PAGES: Final = 4096
@@ -67,7 +67,9 @@ Placed = dict[bytes, list[StoredPage]]  # notices, each with its pages
 
 
 def _encoded(page: int, part: int, parts: int, sequence: int, round: int, payload: bytes) -> bytes:
-    body = _HEADER.pack(_MAGIC, FORMAT, len(payload), page, part, parts, sequence, round) + payload
+    length = len(payload)
+    version = FORMAT if page < _SLOTS and length > _SETPOINT.size else 1
+    body = _HEADER.pack(_MAGIC, version, length, page, part, parts, sequence, round) + payload
     return _CHECKSUM.pack(crc32(body)) + body
 
 
@@ -97,10 +99,10 @@ def records(image: bytes) -> Iterator[StoredPage]:
         body = image[start + _CHECKSUM.size : start + _BODY + length]
         if magic != _MAGIC or (crc32(body),) != _CHECKSUM.unpack_from(image, start):
             continue
-        if version != FORMAT:
-            raise InputError(f"the store has format {version}; this version reads {FORMAT}")
+        if not 1 <= version <= FORMAT:
+            raise InputError(f"the store has format {version}; this version reads up to {FORMAT}")
         record = StoredPage._make([*fields, body[_HEADER.size :]])
-        fits = length == _SETPOINT.size if page < _SLOTS else length <= _ROOM
+        fits = length <= _ROOM and (page >= _SLOTS or length >= _SETPOINT.size)
         if fits and record.page == page and len(record.payload) == length:
             yield record
 
@@ -163,7 +165,9 @@ class _Survey:
             if not _BLANK.startswith(rest):
                 self.litter.append((start + used, len(rest)))
 
-        setpoint, count = _SETPOINT.unpack(self.newest.payload) if self.newest else (math.nan, 0)
+        payload = self.newest.payload if self.newest else _SETPOINT.pack(math.nan, 0)
+        setpoint, count = _SETPOINT.unpack_from(payload)
+        self.memory = payload[_SETPOINT.size :]
         self.contents = Contents(
             setpoint=None if math.isnan(setpoint) else setpoint,
             notices=list(dict.fromkeys(map(_joined, notices))),
@@ -173,7 +177,7 @@ class _Survey:
 
 def _recency(slot: StoredPage) -> tuple[int, int]:
     """A commit that is repeated to make room has fewer notices the second time."""
-    return slot.sequence, -_SETPOINT.unpack(slot.payload)[1]
+    return slot.sequence, -_SETPOINT.unpack_from(slot.payload)[1]
 
 
 def _whole_page(record: StoredPage) -> bytes:
@@ -207,6 +211,7 @@ class Store:
         image = file.read()
         survey = _Survey(image)
         self.found = survey.contents._replace(notices=list(survey.held))
+        self.memory = survey.memory  # of the sensors: what was found, or last written
         self.sequence = survey.sequence or label << _COUNTER_BITS  # of the last write
         self.round = -1  # of the last write since it was opened
         self.sink: Sink = file
@@ -240,12 +245,19 @@ class Store:
             self._anchor()
 
     def write(
-        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
+        self,
+        round: int,
+        setpoint: float,
+        notices: list[bytes],
+        retired: Sequence[bytes] = (),
+        memory: bytes = b"",
     ) -> None:
         """Write a setpoint (NaN keeps the last one) and the notices that are not here yet.
 
         A ``retired`` notice no longer counts. It moves when its room is needed.
+        ``memory`` is padded to the last one's length, so that it leaves no litter on its page.
         """
+        self.memory = memory.ljust(len(self.memory), b"\0")
         for notice in retired:
             if notice in self._held or notice in notices:
                 self._retired[notice] = None
@@ -268,6 +280,7 @@ class Store:
         if evicted:
             self._archive(evicted)
         payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
+        payload += self.memory
         self.sink.write(
             self._slot * PAGE, _encoded(self._slot, 0, 1, self.sequence, round, payload)
         )

@@ -3,7 +3,11 @@
 The ``accuracy`` is that of the node that reads the line's current.
 """
 
-from gridsieve.control.site import Accuracy
+from typing import Final
+
+from gridsieve.control.site import Accuracy, Feeder, Site
+
+_SHORTEST_PULSE_ROUNDS: Final = 0.1  # of a voltage that moves a line's current
 
 
 def ohm_room(
@@ -22,3 +26,16 @@ def drop_room(accuracy: Accuracy, resistance: float, current: float) -> float:
 def flows(accuracy: Accuracy, current: float) -> bool:
     """A line without current may be open, and shows nothing."""
     return abs(current) > accuracy.current_tolerance(current)
+
+
+def reactance(site: Site, line: Feeder) -> float:
+    """The most that a line's inductance drops, for each unit by which its current moves.
+
+    A far converter carries a step of its load alone, and droops by it, until the line takes over.
+    """
+    grid = site.grid
+    most = site.slowest.line_ms / grid.round_ms / _SHORTEST_PULSE_ROUNDS * line.resistance
+    for far in line.ends:
+        if far < grid.converters:
+            most = max(most, grid.make(far).droop * grid.ratings[site.index] / grid.ratings[far])
+    return most

@@ -3,14 +3,15 @@
 That mean must stay within the data sheet's fixed errors. But one sensor's error can hide another's
 fault, so the mean must not *change* either, by more than those errors add as the readings move. A
 step may be a repair, so it is flagged once and then becomes the usual. A creep is no repair, and is
-flagged for as long as it lasts.
+flagged for as long as it lasts. It adds up across a gap in the samples, and across a restart.
 
 A healthy miss is ``a * voltage + b * current`` plus noise, with ``a`` and ``b`` fixed and within
 the data sheet. So is any mean of it, with the same weights. A lag or a transient only widens
 the interval in which the miss is known. So no load, however it moves, can fail a test.
 """
 
-from math import hypot, sqrt
+from math import copysign, hypot, sqrt
+from struct import Struct
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -22,11 +23,15 @@ from gridsieve.control.params import (
     FAULT_SHARE,
     NEVER,
     STEP_SHARE,
+    clip,
 )
 from gridsieve.control.sensing.transient import Slopes
 from gridsieve.control.site import Site
 
 _LONG_WEIGHT: Final = 1.0 / 30.0  # with less, a repair could be flagged too late for promise 6
+_CARRIED_STEPS: Final = CREEP_STEPS - 1.0  # across a gap; a sound sensor's noise may add a step
+_DOUBLES: Final = 1e-8  # their rounding is all that a perfect sensor has
+_MEMORY: Final = Struct("<4d")
 
 
 @final
@@ -57,8 +62,7 @@ class Residual:
         self._rounding += current_gain * site.current_rounding
         noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
         self.noise = noise
-        # The rounding of doubles is all that a perfect sensor has.
-        self._most_noise = BIAS_SIGMAS * sqrt(weight / (2.0 - weight)) * noise + 1e-8
+        self._most_noise = BIAS_SIGMAS * sqrt(weight / (2.0 - weight)) * noise + _DOUBLES
         self._step = max(STEP_SHARE * make.droop, sqrt(2.0) * self._most_noise)
         self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
         self._least = self._most = 0.0  # the miss's means, before the slopes widen them
@@ -66,6 +70,21 @@ class Residual:
         self._slopes = Slopes(site, weight) if site.grid.dynamic else None
         self._round: i64 = NEVER
         self._count: i64 = 0
+        self._has_usual = False  # no step has come since that was taken
+        self._zeros = self._idle_miss = 0.0  # in a row, and their sum beyond the data sheet
+
+    def memory(self) -> bytes:
+        """The usual means, for the store. All are 0 if it has none."""
+        usual = self._usual
+        if not self._has_usual:
+            return bytes(_MEMORY.size)
+        return _MEMORY.pack(usual.least, usual.most, usual.voltage, usual.current)
+
+    def recall(self, memory: bytes) -> None:
+        if len(memory) == _MEMORY.size:
+            usual = self._usual
+            usual.least, usual.most, usual.voltage, usual.current = _MEMORY.unpack(memory)
+            self._has_usual = usual.voltage > 0.0
 
     def least_creep(self) -> float:
         return CREEP_STEPS * self._step
@@ -100,13 +119,14 @@ class Residual:
         if self._count < 2 * self._span:
             return True
         if self._count == 2 * self._span:
-            self._usual.copy(now)
+            self._take_as_usual()
             self._recent.copy(now)
         if self._count % self._span == 0:
             self._remember()
         if self._change_from(self._older) > self._step:
             # After a long transient, a step toward the line is a repair that is over.
             older, count, self._count = self._older, self._count, 0
+            self._has_usual = False
             is_old = count - older.count > 2 * self._span
             return is_old and abs(now.least + now.most) < abs(older.least + older.most)
         fixed = self._voltage_slope * abs(now.voltage) + self._current_slope * now.size
@@ -114,6 +134,28 @@ class Residual:
             max(now.least, -now.most) <= fixed + self._rounding + self._most_noise
             and self._change_from(self._usual) <= self.least_creep()
         )
+
+    def passes_as_idle(self, voltage: float, current: float, least: float, most: float) -> bool:
+        """Take the same sample first. A dead ammeter that reads in steps may miss by very little.
+
+        But its zeros tell when it died, and the mean since then has the least noise.
+        """
+        miss = least if self._now.least + self._now.most > 0.0 else -most
+        self._idle_miss += miss - self._voltage_slope * abs(voltage) - self._rounding - _DOUBLES
+        self._zeros += 1.0
+        idle = current == 0.0 and self._idle_miss > 0.0
+        fails = idle and self._idle_miss > BIAS_SIGMAS * self.noise * sqrt(self._zeros)
+        if fails or not idle:
+            self._idle_miss = self._zeros = 0.0
+        return not fails
+
+    def _take_as_usual(self) -> None:
+        """A change across a gap may be a repair, so no more counts than a sound sensor can bear."""
+        now, usual = self._now, self._usual
+        crept = self._change_from(usual) if self._has_usual else 0.0
+        crept = copysign(clip(crept, 0.0, _CARRIED_STEPS * self._step), now.least - usual.least)
+        usual.copy(now)
+        usual.least, usual.most, self._has_usual = now.least - crept, now.most - crept, True
 
     def _remember(self) -> None:
         """What a transient has blurred would hide a repair, or a creep for good."""

@@ -44,6 +44,7 @@ class Writer:
         self._written = False
         self._due = 0
         self.found = self._store.found
+        self.memory = self._store.memory  # each write has this beside its setpoint
 
     @property
     def ended_at(self) -> float:
@@ -91,7 +92,7 @@ class Writer:
         if any(event.active(round) for event in self._full):
             return False
         try:
-            self._store.write(round, setpoint, notices, self._retired)
+            self._store.write(round, setpoint, notices, self._retired, self.memory)
             self._retired = []
         except OSError as error:
             raise self._failure(error) from None
