@@ -210,7 +210,9 @@ def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
         "reinstate"
     ):  # it voids that node's word, even if it is given anew at once
         accusers[order["round"], order["i"]] = False
-    for start, stop in spans((accusers.sum(axis=1) > isle.f) & ~isle.honest[:, j]):
+    mends = np.flatnonzero((isle.connects[1:] & ~isle.connects[:-1]).any(axis=(1, 2))) + 1
+    accused = spans((accusers.sum(axis=1) > isle.f) & ~isle.honest[:, j])
+    for start, stop in [(at, b) for a, b in accused for at in (a, *mends) if a <= at < b]:
         delays = (isle.delay * isle.connects)[start : start + 90].max(axis=0)
         due = start + 50 + int(np.sort(np.ceil(delays), axis=None)[-8:].sum())
         when = slice(start, due + 1)
@@ -218,7 +220,9 @@ def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
             continue
         steady = (isle.healthy & isle.running)[when].all(axis=0)
         hops = shortest_path(isle.connects[when].all(axis=0) & np.outer(steady, steady))
-        for i in np.flatnonzero(steady & ((hops[accusers[start]] <= 8).sum(axis=0) > isle.f)):
+        for i in np.flatnonzero(
+            steady & ((hops[accusers[when].all(axis=0)] <= 8).sum(axis=0) > isle.f)
+        ):
             rows = [row for row in isle.left_out if (row["i"], row["j"]) == (i, j)]
             out = [row["left_out"] for row in rows if row["round"] <= due][-1:] == [True]
             out |= isle.holds[due, i, j] == HIJACKED or not screened

@@ -158,7 +158,7 @@ class Grid:
         before = np.r_[now[:1], now[:-1]]
         beyond = now - now.clip(window(before).min().to_numpy(), window(before).max().to_numpy())
         answers = (left_alone & (widest(self._stated) <= 0.01))[:, None]
-        answers = answers & (now != self._stated).any(axis=0)
+        answers = answers & (abs(now - self._stated) > 1e-9).any(axis=0)
         self.stir = widest(np.where(answers, beyond, now - before).cumsum(axis=0)).round(12)
 
     @cached_property

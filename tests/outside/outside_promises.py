@@ -242,6 +242,7 @@ def seen_healthy(isle: Island, round: int, i: int, j: int) -> bool:
     """Whether j was never compromised, or i has had 200 rounds to hear that it no longer is."""
     mended = max(np.flatnonzero(~isle.healthy[:round, j]), default=-1) + 1
     reach = isle.audible[:, i, j] & isle.audible[:, j, i] & isle.running[:, [i, j]].all(axis=1)
+    reach &= ~isle.tapped[:, i, j] & ~isle.tapped[:, j, i]
     return not mended or reach[mended : round + 1].sum() > SETTLE
 
 
@@ -275,6 +276,7 @@ def stale(isle: Island) -> Iterator[str]:
             if (groundless and not tapped[r, j, i]) or (silent and not misled[r]):
                 yield f"a late neighbor is blamed: {row}"
     reach = isle.audible & isle.audible.transpose(0, 2, 1) & isle.running.all(axis=1)[:, None, None]
+    reach &= ~isle.tapped & ~changed
     kept = np.isin(isle.holds, (SUSPECT, FAULTY)) & ~lately(~reach, SETTLE)
     kept &= (clean & isle.quiet)[:, None, None] & rough.transpose(0, 2, 1)
     yield from first(isle, kept, "a late neighbor stays blamed")
