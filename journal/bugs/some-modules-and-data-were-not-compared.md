@@ -5,6 +5,6 @@ A model that tested the connectors edited a module that its policy loads with `i
 **Cause.** Modules were found only by import statements, and data only by an option's values.
 
 **Fix.** The trial load adds the local modules among the file's globals. A key counts as a word if it has a dot or a slash. The tests are `test_the_mark_has_a_module_that_no_import_statement_names` and the next.
-All of `sys.modules` would find more, but libraries put generated modules there, which differ between hosts.
+All of `sys.modules` would find more, but libraries put generated modules there, which differ between hosts. So does one that the plug-in itself generates, as another model found. A module that was written during the load is left out.
 
 **Open:** hosts and sweeps do not compare a folder that an option names. That is just as often for output, or is the working folder, so its digest would refuse sound runs. The xfail is the second test's last case.

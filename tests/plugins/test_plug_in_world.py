@@ -235,6 +235,13 @@ def test_the_mark_has_a_module_that_no_import_statement_names(shell, how):
     assert difference(*marks_before_and_after_an_edit(shell, "gains.py"))
 
 
+def test_but_not_one_that_the_file_generates(shell):
+    made = "made = util.module_from_spec(util.spec_from_file_location('made', 'made.py'))"
+    making = "open('made.py', 'wb', 0).write(b'%d' % os.getpid())"
+    write(shell, f"from importlib import util; {making}; {made}")
+    assert not difference(*marks_before_and_after_an_edit(shell, "other"))
+
+
 A_FOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be for output")
 
 

@@ -12,6 +12,7 @@ import re
 import stat
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -70,7 +71,7 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
     named = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
     untried = [] if _Process.has_loaded else [file for file in named if file in files(scenario)]
     meant: dict[str, Path] = {}
-    keeps = _Process.is_host
+    keeps, began = _Process.is_host, time.time()
     for file in untried:
         with Helper(be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
@@ -78,7 +79,7 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
                 keeps = keeps and draws is not None and _are_seeded(named[file], draws)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
-                _reached[Path(file)] = helper.call(_modules_in, named[file], found)
+                _reached[Path(file)] = helper.call(_modules_in, named[file], found, began)
                 if file == untried[-1]:
                     helper.call(check, scenario, timeout_s=START_S)
             except Ended as ended:
@@ -185,12 +186,13 @@ def _first_draws(spec: str) -> list[object] | None:
     return None if calls else [one.random() for one in makers if "random" in type(one).__module__]
 
 
-def _modules_in(spec: str, stated: dict[str, Path]) -> dict[str, Path]:
-    """Those and the local modules that a loaded file has got without an import statement."""
+def _modules_in(spec: str, stated: dict[str, Path], began: float) -> dict[str, Path]:
+    """Those and the local modules that a loaded file has got otherwise, and has not just made."""
     modules = [vars(one) for one in _globals(spec) if type(one) is ModuleType]
     found = {one["__name__"]: one.get("__file__") for one in modules}
     local = (name for name in found if name not in stated and imports.is_local(name, found[name]))
-    return stated | {name: Path(str(found[name])).absolute() for name in local}
+    paths, now = {name: Path(str(found[name])).absolute() for name in local}, time.time()
+    return stated | {at: one for at, one in paths.items() if not began < one.stat().st_mtime < now}
 
 
 def _globals(spec: str) -> list[object]:
