@@ -11,7 +11,7 @@ import gridsieve
 from gridsieve.tools.export import export
 from gridsieve.tools.study import harm
 
-ROUNDS = 4000
+ROUNDS = 6000
 
 
 def island(name, **keys):

@@ -84,6 +84,7 @@ def screen(
         line_samples=sum(part.line_samples for part in parts),
         unchecked=[node for part in parts for node in part.unchecked],
         unchecked_currents=[node for part in parts for node in part.unchecked_currents],
+        unchecked_lines=[line for part in parts for line in part.unchecked_lines],
     )
 
 
