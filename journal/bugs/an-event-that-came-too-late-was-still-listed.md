@@ -6,7 +6,8 @@ Models that tested `inject` found two forms. On several hosts, an event of which
 
 **Mend.** The host that took the order waits for the answer of each host that is to act. If the event was over on all of them, it logs a withdrawal. A host that alone was to act tells no fault for an event that was over when it came.
 
-**What failed.** My first form believed that withdrawal outright. But a plant that was frozen steps through the rounds that it owes, and may still meet the event. The gathering keeps an event that any worker read in time.
+**What failed.** My first form believed that withdrawal outright. But a plant that was frozen steps through the rounds that it owes, and may still meet the event. The gathering keeps an event that a worker of a late host read in time.
+A model that tested the mend found two slips. With `--spread`, workers of hosts that were not to act kept the event listed. And `inject` still counted it in the numbers of later events, so hosts now pass withdrawals on.
 
 **What stays.** If `inject` gave up before all had answered, it has said that the event may happen, and that stays listed with its measured fault.
 

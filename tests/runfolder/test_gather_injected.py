@@ -128,14 +128,14 @@ def test_so_is_one_that_lacks_an_event_that_began_while_it_was_away(
     assert (info.failed_round, info.unlisted_round) == (failed, failed)
 
 
-@pytest.mark.parametrize("read", [34, 35])
-def test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed(tmp_path, read):
+@pytest.mark.parametrize(("posted", "read"), [(40, 34), (40, 35), (30, 25)])
+def test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed(tmp_path, posted, read):
     first, second = (life(SCENARIO, host, range(100)) for host in range(2))
     trip = injected(Event(at=30, until=35, do="trip", nodes=["isle/a"]))
-    for segments in first, second:
-        obey(segments[1], 0, trip, 40)
+    obey(first[1], 0, trip, posted)
+    obey(second[1], 0, trip, 40)
     first[1].observations.append(OrdersRead(read, "isle", 0))
     first[2].withdrawn = [trip.id]
     orders.append(tmp_path, RUN, [Copy(trip)])
     gathered(tmp_path, first + second)
-    assert listed(tmp_path) == ([trip.event] if read < 35 else [])
+    assert listed(tmp_path) == ([trip.event] if read == 34 else [])

@@ -55,10 +55,13 @@ def withdrawn(outlines: list[Segment]) -> set[EventId]:
     ends = {own.id: own.event.until or NEVER for one in outlines for own in one.injected}
     for _, own in groupby(outlines if ids else [], lambda one: (one.key.host, one.key.incarnation)):
         life = list(own)
-        reads = ByKind(seen for one in life for seen in one.observations)[OrdersRead]
+        seen = ByKind(seen for one in life for seen in one.observations)
+        posted = {one.order: one.round for one in seen[OrderPosted]}
         numbers = {own.name.source: own.number for one in life for own in one.numbered}
         for id in ids.intersection(numbers):
-            if any(one.order >= numbers[id] and one.round < ends[id] for one in reads):
+            reads = (one.round for one in seen[OrdersRead] if one.order >= numbers[id])
+            # A host that posted it in time was not to act.
+            if min(reads, default=NEVER) < ends[id] <= posted.get(numbers[id], NEVER):
                 ids.remove(id)
     return ids
 

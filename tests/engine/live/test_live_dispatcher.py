@@ -207,6 +207,11 @@ def test_an_event_is_withdrawn_if_it_was_over_on_each_host_that_was_to_act(
         own.inject(table, Peers().rounds, lambda *_: starts)
     logged = [item for call in own._running.recorder.add.call_args_list for item in call.args]
     assert (own.book.known[0].id in logged) == is_void == ("on others" not in str(error.value))
+    attach_workers(other := dispatcher(tmp_path, 1, 5, model, spread=True, slowdown=1))
+    other.book.needed = 1
+    other.book.take(0, own.book.offer(1))
+    with other.saving(tmp_path / "other", "run"):
+        assert other.inject('{do = "trip", nodes = ["i/0"]}', *ALONE).number == 1 - is_void
 
 
 @pytest.mark.parametrize(("round", "end"), [(1170, 1250), (1230, 1250), (900, 950)])

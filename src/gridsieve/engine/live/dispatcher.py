@@ -228,7 +228,8 @@ class Dispatcher:
             self._update_checker()
             number = self._checker.agenda.index(injected)
         with self.changed:
-            number -= sum(one.rank < injected.rank for one in self.book.withdrawn.values())
+            if gone := self.book.withdrawn.keys() | self.book.missed:
+                number -= sum(one.rank < injected.rank for one in self.book.known if one.id in gone)
         return Confirmed(injected.id, injected.event, number, sorted(silent))
 
     def stop(self, end: End, failure: str = "", failed_round: int = 0) -> int:
@@ -286,9 +287,11 @@ class Dispatcher:
                 time.sleep(_LOOK_S)
         if (last := max(starts.values(), default=event.at)) > event.at:
             is_void = not awaited and self._is_over(event, min(starts.values()))
-            with self.changed:
+            with self.changing() as book:
                 if is_void and self._running is not None:
                     self._running.recorder.add(injected.id)
+                    book.missed.add(injected.id)
+                    book.ask()
             raise InputError(self._late(event, last, self._alone or is_void))
         return awaited
 

@@ -31,6 +31,7 @@ class Offer(Struct, frozen=True):
     stop: Stop | None = None
     read_book: int = 0
     read: int = 0
+    missed: frozenset[EventId] = frozenset()
 
 
 @dataclass
@@ -51,6 +52,7 @@ class OrderBook:
         self.known: list[Injected] = []  # in the order of their arrival
         self.ready: list[Injected] = []  # to be obeyed, in the order in which they became so
         self.withdrawn: dict[EventId, Injected] = {}  # never to be ready; only on one machine
+        self.missed: set[EventId] = set()  # they were over on each host that was to act
         self.stop: Stop | None = None
         self.needed = min(hosts, SAFE_DISKS)
         self._host = host
@@ -121,6 +123,7 @@ class OrderBook:
             stop=self.stop,
             read_book=peer.book,
             read=peer.read_here,
+            missed=frozenset(self.missed),
         )
 
     def take(self, host: int, offer: Offer) -> None:
@@ -132,6 +135,7 @@ class OrderBook:
         peer.total, peer.stop = max(peer.total, offer.total), offer.stop
         peer.read_there = offer.read if offer.read_book == self._name else 0
         self.add_stop(offer.stop)
+        self.missed |= offer.missed
         for copy in offer.copies:
             self._learn(copy)
 
