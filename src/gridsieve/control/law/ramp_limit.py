@@ -1,0 +1,59 @@
+"""Messages alone make a converter shed load only as fast as the others' filters can follow.
+
+A filter trails a moving grid by that move over its converter's impedance, and liars choose when the
+grid moves. So haste needs a cause that the node has sensed itself: a jump of its voltage or share.
+Taking on load relieves the others, and need only be too slow to pass for such a jump.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.law.secondary import is_limited, share_error, wanted_move
+from gridsieve.control.message import Message
+from gridsieve.control.params import (
+    FLOOD_ROUNDS,
+    MARGIN,
+    NEVER,
+    PULL_PER_ROUND,
+    RANGE_WINDOW_ROUNDS,
+    STRIDE_SHARE,
+    clip,
+)
+from gridsieve.control.site import Site
+
+_TRAIL_SHARE: Final = 1.5 * MARGIN  # of a filter's two; the rest is for the ammeter's error
+_JUMP_VOLTAGE: Final = MARGIN
+_JUMP_SHARE: Final = 2.0 * STRIDE_SHARE
+_HASTE_ROUNDS: Final = RANGE_WINDOW_ROUNDS - FLOOD_ROUNDS  # it ends before the island is quiet
+
+
+@final
+class RampLimit:
+    def __init__(self, site: Site) -> None:
+        grid = self._grid = site.grid
+        self._gains = site.make.gains
+        impedance = min([grid.impedances[node] for node in range(grid.converters)])
+        self._shedding = _TRAIL_SHARE * impedance
+        self._taking = min(_JUMP_VOLTAGE, _JUMP_SHARE * grid.impedances[site.index]) / 2.0
+        self._voltage = self._share = 0.0  # so a start counts as a jump
+        self._jumped_at: i64 = NEVER
+
+    def applies(self, round: i64, voltage: float, share: float) -> bool:
+        """Take this round's sample."""
+        if abs(voltage - self._voltage) > _JUMP_VOLTAGE or abs(share - self._share) > _JUMP_SHARE:
+            self._jumped_at = round
+        self._voltage, self._share = voltage, share
+        return round - self._jumped_at >= _HASTE_ROUNDS
+
+    def slow(self, message: Message) -> None:
+        """Leave the share's error only the room that gives such a move, which neighbors redo."""
+        grid, gains = self._grid, self._gains
+        move, gain = wanted_move(grid, message, share_error(message)), gains.shares[message.sender]
+        most = self._shedding if move * self._share < 0.0 else self._taking
+        if is_limited(message):
+            most, gain = gains.pace * most, gains.pace * gains.slope
+        if abs(move) > most:
+            rest = clip(move, -most, most) - wanted_move(grid, message, 0.0)
+            message.room_down = message.room_up = rest / (PULL_PER_ROUND * gain)
+            message.discount = 0.0
