@@ -158,7 +158,6 @@ MISSES = {
     "night, a dead ammeter": "nobody moves the voltage",
     "night, a dead voltmeter": "nobody moves the voltage",
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
-    "a swell far from the free converters": "the haste ends where their urge has not begun",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
     "a minority swings the mean": "no healthy node witnesses the voltages that flip",

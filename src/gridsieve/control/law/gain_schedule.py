@@ -88,7 +88,7 @@ class GainSchedule:
             message.discount = max(message.discount, 1.0 - message.lift)
 
     def _pace_the_lift(self, own: Own, message: Message) -> None:
-        """Short of a sag, which has its own boost, the lift keeps pace with what it serves.
+        """The lift keeps pace with what it serves.
 
         Nodes differ a little on the mean, which parts their shares by the ratio of the two gains.
         So a small error is discounted as the share's is, and haste is for a bus near a limit.
@@ -99,13 +99,18 @@ class GainSchedule:
             waited = 1
         if message.steering:
             self._steered_at = message.round
-        if max(abs(error), abs(1.0 - message.input_voltage)) > SAG_VOLTAGE:
-            return
         if error > 0.0:
             near = grid.low_voltage + MARGIN - own.steady_voltage - profile.low_offset
         else:
             near = own.steady_voltage + profile.high_offset - grid.high_voltage + MARGIN
         pace = 1.0 + (_MOST_HASTE - 1.0) * clip(near / MARGIN, 0.0, 1.0)
+        sag = max(abs(error), abs(1.0 - message.input_voltage)) - SAG_VOLTAGE
+        if sag > 0.0:  # the urge replaces the haste, but only as far as the node's own bus sags
+            own_sag = 1.0 - message.voltage if error > 0.0 else message.voltage - 1.0
+            usual, urge = self._gains.lift * SAG_VOLTAGE, URGE_PER_ROUND * clip(own_sag, 0.0, sag)
+            if own_sag > -SAG_VOLTAGE:
+                message.lift *= max(pace * usual / (usual + urge), 1.0)
+            return
         part = error / (MARGIN / 2.0)
         pace *= clip(part * part, 1.0 - self._gains.noise_discount(message.sender, 0.0), 1.0)
         # Far from its converter a node steers once in each round trip, and makes up for the rest.
