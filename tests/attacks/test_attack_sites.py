@@ -155,8 +155,7 @@ SITES = {
 }
 # fmt: on
 MISSES = {
-    "night, a dead ammeter": "nobody moves the voltage",
-    "night, a dead voltmeter": "nobody moves the voltage",
+    "night, a dead voltmeter": "it shows the only free converter as full",
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
@@ -176,3 +175,27 @@ def test_every_promise_holds(name, request):
         trial = attempt(gridsieve.build(SITES[name], seed=seed))
         assert (trial.failures, trial.false_alarms) == ([], 0)
         assert trial.outside or not trial.caused
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_dead_voltmeter_at_night_leaves_only_the_mean_off(seed):
+    trial = attempt(gridsieve.build(SITES["night, a dead voltmeter"], seed=seed))
+    assert [each.kind for each in trial.failures] == ["agreement: mean voltage off"]
+    assert trial.promises["safe"] == "held"
+
+
+DEAD, DRIFT = {"fault": "dead"}, {"fault": "drift", "size": -0.006}
+
+
+@pytest.mark.parametrize(("fault", "is_cut"), [(DEAD, False), (DRIFT, False), (DEAD, True)])
+def test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again(fault, is_cut):
+    buses = {"g": bus(100, droop=0.08)} | dict.fromkeys("abc", bus(10, 7, **FULL, **EMPTY))
+    events = [event(250, "sensor", "g", sensor="current", **fault)]
+    events += [event(300 + 30 * step, "load", "abc", scale=1 + step / 2) for step in range(1, 6)]
+    events.append(event(620, "load", "abc", scale=0.2 if is_cut else 1))
+    if is_cut:
+        events.append(event(560, "cut", "g"))
+    case = site(buses, chain("gabc", 0.01), combinations("gabc", 2), 900, *events)
+    trial = attempt(gridsieve.build(case))
+    assert trial.promises["safe"] == "held"
+    assert is_cut or trial.failures == []
