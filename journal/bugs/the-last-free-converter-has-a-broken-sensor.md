@@ -10,8 +10,19 @@ Of 200 such sites with drawn faults and loads, 73 failed. It mends 48 and breaks
 In most of the other 25, the broken sensor shows no room, as a dead voltmeter does.
 
 A model that tested this let the load fall again, which those sites never did. A drifting ammeter then showed room only upward, and every bus stayed at 1.053 to the end. So it did if the node was cut off.
-On 250 such sites, 37 had a promise mended and 29 had one newly broken. An unsafe grid is worse than a mean of 0.982, so the lift is gone.
+On 250 such sites, 37 had a promise mended and 29 had one newly broken. An unsafe grid is worse than a mean of 0.982, so it was taken out.
 
-**Open.** A next attempt should keep the sum of its lifts, and give that back without asking its sensors or its neighbors.
+**Fix.** The lift is back, with two rules that need no sensor. The node keeps the sum of its lifts, and gives that back as soon as its board or any one neighbor shows the opposite error.
+And it lifts only to a setpoint a margin inside the voltage limits, which is safe even with no load.
 
-**Tests.** "night, a dead ammeter" and "night, a dead voltmeter" in `tests/attacks/test_attack_sites.py` are expected to fail.
+| drawn sites, 100 of each | failed before | mended | newly broken | unsafe with a cause, before and after |
+|---|---|---|---|---|
+| the genset at night | 38 | 19 | 0 | 3, 1 |
+| the tester's, where the load falls again | 14 | 7 | 2 | 13, 4 |
+| the tester's, with other faults | 5 | 3 | 0 | 0, 0 |
+
+None became unsafe. In both new failures the node is cut off after its lift, and then the load falls. It must hold, and the mean stays at 1.015 or 1.029.
+
+**Open** where the broken sensor shows no room.
+
+**Tests.** "night, a dead ammeter" and `test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again` in `tests/attacks/test_attack_sites.py`. "night, a dead voltmeter" is expected to fail.
