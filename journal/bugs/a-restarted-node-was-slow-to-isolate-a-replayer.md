@@ -14,4 +14,7 @@ A node also used to check nothing while it joined. It now notes those rounds too
 
 The five of the rest that I read were 2 to 9 rounds late. A gate is renewed only every 8 rounds, and that message can be lost. And what the liar said while the node was down does not quote it.
 
+A second model made a new gate that does not fit its message a proof by itself. That mended 5 of the 6 failures in 24 directed runs.
+It is not in. Such a gate shows an edited message and not a replay, so it would also isolate the disguised attacks and users' own, which are meant to leave no proof. And it works only while the attacker neglects that field.
+
 The test is `test_a_node_that_has_restarted_isolates_a_replay_of_what_it_has_forgotten`, and the xfail is the one after it.

@@ -15,4 +15,7 @@ But a stiff converter's true swings are as small. On designs of `experiments/tra
 
 The new false doubts all had loads that leap or step again and again. Four timely marks do not pay for three false ones, so it is not in.
 
+A second model took the voltmeter's variance off the square of each swing. All 40 seeds were again in time.
+But on the samples of 835 healthy, stiff grids whose loads leap or step, with the setpoints at rest, 4 then passed for noisy, where none had. With half the variance, 1 did. That is not in either.
+
 **Test.** The expected failure is `test_it_is_marked_within_the_promised_50_rounds`.
