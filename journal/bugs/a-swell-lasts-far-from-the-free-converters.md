@@ -15,5 +15,7 @@ Of 60 sites like the first case, 26 were unsafe. The two rules mend 14 and break
 It newly breaks wide seed 51101070. There two driven converters leave one free at a droop of 0.1, and the haste makes the mean swing beyond its tolerance.
 
 The tester tried to save the last turn of a bus within 0.03 of a limit. That mended the second case, but its twin on only 1 of 3 seeds, and failed three tests.
+I tried that for news alone, within 0.02 or 0.03 of a limit. A first form mended 18 or 19 of the 19 unsafe ones among 50 sites like the second case. But on 218 marginal seeds of the fuzzer, the form that spares narrow limits mended 6 and broke 6.
+Three forms ran `test_a_far_converter_supplies_an_island_of_converters_at_a_limit`, and each failed it. That includes one for converters at a limit only. It was not traced, and none is in.
 
 **Tests.** "a swell far from the free converters" and "a swell after much small news" in `tests/attacks/test_attack_sites.py`.

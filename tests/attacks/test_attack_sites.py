@@ -7,6 +7,7 @@ from test_attack_protocol import hijack
 
 import gridsieve
 from gridsieve.tools.fuzz.trial import attempt
+from gridsieve.tools.scratch import logged_grid, scratch_verdict
 
 FULL, EMPTY = {"min_kw": 0}, {"max_kw": 0}  # as a battery's limits then are
 
@@ -188,14 +189,15 @@ DEAD, DRIFT = {"fault": "dead"}, {"fault": "drift", "size": -0.006}
 
 
 @pytest.mark.parametrize(("fault", "is_cut"), [(DEAD, False), (DRIFT, False), (DEAD, True)])
-def test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again(fault, is_cut):
+def test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again(fault, is_cut, tmp_path):
     buses = {"g": bus(100, droop=0.08)} | dict.fromkeys("abc", bus(10, 7, **FULL, **EMPTY))
     events = [event(250, "sensor", "g", sensor="current", **fault)]
     events += [event(300 + 30 * step, "load", "abc", scale=1 + step / 2) for step in range(1, 6)]
     events.append(event(620, "load", "abc", scale=0.2 if is_cut else 1))
     if is_cut:
         events.append(event(560, "cut", "g"))
-    case = site(buses, chain("gabc", 0.01), combinations("gabc", 2), 900, *events)
-    trial = attempt(gridsieve.build(case))
-    assert trial.promises["safe"] == "held"
-    assert is_cut or trial.failures == []
+    tables = site(buses, chain("gabc", 0.01), combinations("gabc", 2), 900, *events)
+    case = gridsieve.build(tables)
+    assert scratch_verdict(case, str(tmp_path)).promises["safe"] == "held"
+    voltages, _, _ = logged_grid(case, str(tmp_path))
+    assert is_cut or voltages[-1].mean() == pytest.approx(1, abs=0.01)

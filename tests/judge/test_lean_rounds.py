@@ -62,11 +62,11 @@ def test_lean_rounds_do_not_add_to_the_slowest_links(tmp_path):
 
 
 @slow_news
-def test_the_slowest_links_alone_let_an_island_agree_in_time(tmp_path):
+def test_the_slowest_links_alone_let_an_island_agree_in_time(tmp_path_factory):
     """About one seed in seven fails."""
     for seed in range(8, 40):
         case = load_step_on_eight_slow_and_lossy_hops(seed)
-        assert trial(case, 1, tmp_path / str(seed)).failures == []
+        assert trial(case, 1, tmp_path_factory.mktemp("run")).failures == []
 
 
 @slow_news

@@ -1,0 +1,35 @@
+# The ramp limit
+
+## The problem
+
+Liars who only sent messages [overloaded honest converters](bugs/a-majoritys-messages-overload-a-converter.md). In the traces, one converter stood at its filter's 0.98 while the others lowered their setpoints by 0.0025 a round or more.
+A filter trails by that move over its converter's impedance, so its margin covers about 0.001. [Earlier attempts](law-trials.md) helped the victim, by a reserve or a feedforward, and mended 30% at most.
+
+A converter whose node only lies still obeys the law. So the law can bound the fall itself.
+
+## The options
+
+All ran on drawn feeders of 4 to 9 nodes, of which half or more flip large lies. These seeds guided the choice.
+
+| rule | failed before | after | cost |
+|---|---|---|---|
+| A share's error counts for at most 0.02. | 56 of 120 | 30 | not measured |
+| Every move is at most 0.0005. | the same | 0 | not measured: it would slow every load step |
+| Only shedding is so slow, but for 50 rounds after a jump of the node's voltage. | the same | 3 | 4 of 400 fuzzer seeds newly fail, two at the start |
+| The same, but for 150 rounds after a jump of 0.005. | the same | 42 | not measured |
+| Both ways, 0.015 of the least impedance, but for 150 rounds after a start or a jump of 0.01. | 65 of 240 | 2 | 6 of 1,199 newly fail, and none is mended |
+| That, without the slow news in a sag. | the same | 9 | so the older rule stays |
+| Only near the node's own limits, and both ways only if it is loaded. | 224 of 600 | 13 | fails two tests |
+| Shedding only, always. A share's jump of 0.2 counts too. | 157 of 420 | 18 | 1 of 218 marginal seeds newly fails |
+| **That, and no rise that could pass for a jump**, with the haste in a sag | the same | 15 | |
+
+I expected a limit in both directions to be free in a calm island. It is not: at a small droop a trip moves the voltage by less than a jump, and runs beside full disks have no time to spare.
+Leaving rises free was wrong too. Liars then made one converter leap up, and that jump lifted everybody's limit.
+
+The limit works through the room that a message states for its share's error. So neighbors redo the same law as before, and stored proofs stay valid.
+A program, or a policy with its own `steer`, gets no limit, as that room cancels a lift which it may not have.
+
+## What is left
+
+- Near the low voltage limit, a false estimate lets the filter allow a share of up to 1. The ammeter's error and a ringing of the filters then pass it by under 0.01.
+- Liars who begin within 150 rounds of a start or a jump can cause new jumps, and so keep the limit off.
