@@ -33,7 +33,7 @@ static enum mark screen(int index, long sent, double gap, double droop_miss, int
     int broken = fabs(droop_miss) > 0.006, far = fabs(gap) >= 0.25;
     *usable = !far && !broken;
     if (sent > newest[index]) {
-        faults[index] = broken ? faults[index] + 1 : 0;
+        faults[index] = broken || (far && faults[index] >= STRIKES) ? faults[index] + 1 : 0;
         if (faults[index] >= STRIKES)
             settled[index] = sent + SETTLING_ROUNDS;
         lies[index] = far && sent >= settled[index] ? lies[index] + 1 : 0;

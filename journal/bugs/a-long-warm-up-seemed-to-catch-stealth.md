@@ -21,6 +21,7 @@ A very long warm-up, a limit that is narrowest in the middle, and a program that
 
 **What failed.** I ran the trials on copies of a screening program, and the example no longer caught a steady `stealth`. That model showed that the 56 copies spoil a program's log, fail on its device, and cost a live restart its verdict. So I took that back, and `test_stealth_stays_within_what_the_program_accepts` is still expected to fail.
 It also found that I had called `prepare` before `judge`, and had left the other neighbors' fields at 0.
+And the added trials made a live restart too slow for a detector of 0.2 ms. Hurried ones now leave the event's end to the scout, and have a shorter lead-in. The scout's objections first counted from the attack's start; now they do from 160 rounds before each.
 
 I wanted the scout to replace the two trials at the ends, and the 6,000 rounds. I did not build that: a detector that never forgets would talk the lie down to nothing, and sizing it anew means a replay within one live round.
 

@@ -5,6 +5,11 @@ from pathlib import Path
 import pytest
 
 import gridsieve
+from gridsieve.attacks import Malware
+from gridsieve.control.baselines import Average
+from gridsieve.control.controller import Controller
+from gridsieve.control.neighbor import SUSPECT, Finding
+from gridsieve.engine.node import outfit
 
 PLUG_INS = Path(__file__).with_name("users_plug_ins.py")
 HIJACK = {"at": 300, "do": "hijack", "nodes": ["i/1"]}
@@ -139,3 +144,25 @@ def test_a_command_that_is_no_number_tests_nothing():
 def test_what_is_odd_about_the_imagined_grid_does_not_disarm_stealth(check):
     done = run([STEALTH], f"{PLUG_INS}:Useless", 600, check=check)
     assert share_lie(done) == pytest.approx(0.9, rel=0.1)
+
+
+def test_a_limit_that_comes_much_later_does_not_shrink_the_lie_before_that():
+    events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 750)]
+    claims = run(events, f"{PLUG_INS}:Wary", 820).frame("claims")
+    assert claims.query("round == 102")["est_share"].min() > 1.0
+
+
+def test_hurried_trials_are_few():
+    """After a live restart they count as slow code, which has 1 s."""
+    calls = []
+
+    class Limit(Average):
+        def judge(self, own, neighbor):
+            calls.append(own.round)
+            return Finding(SUSPECT, "far") if neighbor.message.est_share > 0.7 else None
+
+    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}], "event": [STEALTH]}
+    kit = outfit.kits(scenario := gridsieve.build(tables), b"secret")[1]
+    controller = Controller(kit.site, kit.keys, Limit(kit.site, {}), 1, None, [])
+    Malware(scenario, scenario.islands[0], controller, hurried=True)
+    assert 1000 < len(calls) < 4500

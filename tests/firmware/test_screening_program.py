@@ -265,6 +265,17 @@ def test_the_example_isolates_no_node_whose_sensor_is_mended(tmp_path):
         assert not done.verdict.false_isolations
 
 
+def test_nor_one_whose_ammeter_is_dead(tmp_path):
+    fault = {"at": 250, "do": "sensor", "nodes": ["isle/3"], "sensor": "current", "fault": "dead"}
+    assert not example(tmp_path, event=[fault], rounds=600).verdict.false_isolations
+
+
+def test_no_man_in_the_middle_makes_a_detectors_node_isolate_the_sender(tmp_path):
+    gross = {"at": 250, "do": "intercept", "nodes": ["isle/2"], "voltage": 1000}
+    run = four_steady(tmp_path, gross, rounds=280, program=[], control={"policy": Alert})
+    assert run.verdict.false_isolations == 0
+
+
 def test_its_node_leaves_out_no_honest_neighbor_after_a_crash(tmp_path):
     crash = {"at": 240, "until": 330, "do": "crash", "nodes": ["isle/1"]}
     assert set(example(tmp_path, event=[crash]).frame("verdicts").verdict) == {"stale", "trusted"}

@@ -3,6 +3,7 @@
 This is what knowing the code amounts to, and it works on a user's own policy as well.
 """
 
+from bisect import bisect
 from typing import Final, final
 
 from gridsieve.attacks.attack import Attack
@@ -21,6 +22,7 @@ _LONG: Final = 160  # rounds for which a lie must pass to count as one that can 
 _CREEP: Final = 40  # rounds over which it is brought in
 _REHEARSED: Final = 6000  # of the run's first rounds, at most, are played before a trial
 _HURRIED: Final = 100  # or so many while the clock runs, when long trials would cost rounds
+_SHORT_LEAD_IN: Final = 20  # likewise
 _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
 
 
@@ -28,8 +30,8 @@ _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
 class Trials:
     """For some events of one node, which share the results: a burst is an event too.
 
-    A lie is sized at the start of the first and the end of the last. A scout then tells it from
-    the one to the other, ahead of the run, and takes back as much as a detector objects to.
+    A lie is sized at the start of the first and, unless hurried, the end of the last. A scout then
+    tells it throughout, ahead of the run, and takes back as much as a detector objects to.
     An objection that the truth meets too is to the imagined grid, and says nothing of the lie.
     """
 
@@ -38,6 +40,7 @@ class Trials:
         self._until = min(max([event.until or rounds for event in events], default=0), rounds)
         self._rounds = rounds
         self._played = _HURRIED if hurried else _REHEARSED
+        self._hurried, self._lead_in = hurried, _SHORT_LEAD_IN if hurried else _LEAD_IN
         self._forgiven: dict[Lie, bool] = {}
         self._reached: dict[Lie, float] = {}
         self._scouts: dict[Lie, list[_Trial]] = {}  # each with one that hears the truth
@@ -59,7 +62,7 @@ class Trials:
         return self._reached[lie]
 
     def scout(self, attack: Attack, lie: Lie) -> float:
-        """The fraction of this lie that has passed so far. Call it once in each round."""
+        """The fraction of this lie that passes for the time being. Call it once in each round."""
         is_new = lie not in self._scouts
         if is_new:
             self._scouts[lie] = [self._trial(attack, lie, self._starts(_LONG)[0]) for _ in range(2)]
@@ -69,32 +72,33 @@ class Trials:
         while trial.link and trial.round < min(goal, self._until - 1):
             if trial.objects(trial.crept()) > control.objects(0.0):
                 trial.size *= _RETREAT
+                trial.retreats.append(trial.round)
                 trial.link.judge.note_reinstatement(trial.link.own, trial.link.liar)
-        return trial.size
+        return _RETREAT ** bisect(trial.retreats, attack.round + _LONG)
 
     def _bisect(self, attack: Attack, lie: Lie) -> float:
         most = 1.0
         for start in self._starts(_LONG):
             if self._trial(attack, lie, start).passes(most):
                 continue
-            if not self._trial(attack, lie, start).passes(0.0):
-                continue
-            most, refused = 0.0, most
+            most, refused, untried = 0.0, most, most
             for _ in range(_BISECTIONS):
                 middle = (most + refused) / 2.0
                 if self._trial(attack, lie, start).passes(middle):
                     most = middle
                 else:
                     refused = middle
+            if not (most or self._trial(attack, lie, start).passes(0.0)):
+                most = untried
         return most
 
     def _starts(self, length: int) -> list[int]:
         first = max(min(self._first, self._rounds - 1 - length), _LEAD_IN)
-        return sorted({first, max(first, self._until - 1 - length)})
+        return [first] if self._hurried else sorted({first, max(first, self._until - 1 - length)})
 
     def _trial(self, attack: Attack, lie: Lie, start: int) -> "_Trial":
         """A new detector that has heard the truth up to this round."""
-        judge, lead_in = attack.new_policy(), start - _LEAD_IN
+        judge, lead_in = attack.new_policy(), start - self._lead_in
         if not judge.site.neighbors or type(judge).judge is Policy.judge:
             return _Trial(None, lie, start)
         trial = _Trial(_Link(attack, judge), lie, start)
@@ -111,6 +115,7 @@ class _Trial:
     def __init__(self, link: "_Link | None", lie: Lie, start: int) -> None:
         self.link, self._lie, self._start = link, lie, start
         self.round, self.size = start, 1.0
+        self.retreats: list[int] = []  # the rounds in which it has shrunk
 
     def crept(self) -> float:
         return 1.0 - (1.0 - min((self.round - self._start) / _CREEP, 1.0)) ** 2

@@ -8,6 +8,7 @@ from math import isfinite, remainder
 
 from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING
+from gridsieve.control.params import LARGEST
 from gridsieve.control.wire.frame import Malformed
 from gridsieve.control.wire.packet import decode_packet, encode_packet
 from gridsieve.control.wire.seal import TAG_BYTES, seal, unseal
@@ -73,6 +74,8 @@ class Interception:
         message.est_voltage += added(wave, round, event.voltage, message.est_voltage)
         message.est_share += added(wave, round, event.share, message.est_share)
         body, key = encode_packet(packet), controller.keyring.links[slot]
-        if controller.policy.screens() or unseal(key, datagram) is None:
+        # A value that no message may have is just lost. It must not pass for the sender's.
+        is_lost = not (abs(message.est_voltage) <= LARGEST and abs(message.est_share) <= LARGEST)
+        if is_lost or controller.policy.screens() or unseal(key, datagram) is None:
             return body + datagram[-TAG_BYTES:]
         return seal(key, body)
