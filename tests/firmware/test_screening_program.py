@@ -178,7 +178,7 @@ def test_repeats_of_an_old_message_do_not_use_that_time_up(tmp_path):
     assert (verdict.promises["caught"], verdict.uncaught) == ("held", 0)
 
 
-def counting_lies(folder, needed, *events):
+def counting_lies(folder, needed, *events, every=10):
     """The program of isle/0 isolates at this lie, and the others at the first."""
     folder.mkdir()
     quick = steady(folder / "log")
@@ -188,22 +188,33 @@ def counting_lies(folder, needed, *events):
         {"nodes": [f"isle/{n}" for n in nodes], "command": command, "screens": True}
         for nodes, command in (("0", slow), ("123", quick))
     ]
-    return four_steady(folder, LIAR | {"every": 10}, *events, program=programs).verdict
+    return four_steady(folder, LIAR | {"every": every}, *events, program=programs).verdict
 
 
-def test_no_isolation_is_due_for_the_lies_that_its_node_then_keeps_from_it(tmp_path):
-    """A program that needs four lies is then just like one that has no defence."""
-    verdict = counting_lies(tmp_path / "sound", 4, OFF)
-    counting_lies(tmp_path / "meek", 10**6, OFF)
+def test_a_program_is_untested_if_its_node_must_keep_lies_from_it(tmp_path):
+    """One that needs six lies is then just like one that has no defence."""
+    verdict = counting_lies(tmp_path / "sound", 6)
+    counting_lies(tmp_path / "meek", 10**6)
     assert (tmp_path / "sound/log-0").read_text() == (tmp_path / "meek/log-0").read_text()
-    assert (verdict.promises["caught"], verdict.uncaught) == ("held", 1)
+    assert (verdict.promises["caught"], verdict.uncaught) == ("inconclusive", 1)
+
+
+@pytest.mark.parametrize(
+    ("needed", "every", "events", "status"),
+    [(4, 10, [OFF], "held"), (10**6, 2, [], "broken"), (10**6, 5, [], "broken")],
+)
+def test_that_takes_rare_lies_and_a_slow_program(tmp_path, needed, every, events, status):
+    assert counting_lies(tmp_path / "a", needed, *events, every=every).promises["caught"] == status
 
 
 def test_but_its_own_suspicion_does_not_spare_it_the_isolation(tmp_path):
     command = steady(tmp_path / "log")
     command[2] = STEADY.replace("3 if sent != 0.5", "1 if int(words[0]) > 9")
     program = {"nodes": ["isle/0"], "command": command, "screens": True}
-    run = four_steady(tmp_path, LIAR | {"every": 10, "until": 300}, program=[program])
+    last_is_lost = OVERTAKEN | {"at": 290, "until": 291, "loss": 0.2, "delay_ms": 0}
+    lies = LIAR | {"every": 10, "until": 300}
+    run = four_steady(tmp_path, lies, last_is_lost, program=[program], seed=0)
+    assert run.frame("arrivals").query("to == 'isle/0'").sent.max() == 280
     assert "isle/0" in {one.node for one in run.verdict.findings["caught"].violations}
 
 

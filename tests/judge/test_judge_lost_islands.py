@@ -79,8 +79,8 @@ def test_a_promise_that_broke_on_another_island_stays_broken(tmp_path):
     assert [one.status for one in verdict.islands] == ["inconclusive", "broken"]
 
 
-@pytest.mark.parametrize(("first", "safe"), [(320, "held"), (520, "broken")])
-def test_a_plant_that_starts_afresh_has_200_rounds_of_start_up_again(still, first, safe):
+@pytest.mark.parametrize(("first", "safe"), [(320, "inconclusive"), (520, "broken")])
+def test_an_unsafe_grid_proves_nothing_while_a_plant_starts_afresh(still, first, safe):
     still.set("plant", f"node == 'i/1' and {first} <= round < {first + 200}", voltage=0.9)
     assert still.judge().promises["safe"] == "broken"
     still.measure("no_plant", 319, 320, *(f"i/{index}" for index in range(8)), detail="afresh")

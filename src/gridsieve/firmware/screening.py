@@ -13,13 +13,14 @@ from gridsieve.control.neighbor import (
     Finding,
     Neighbor,
 )
+from gridsieve.control.output import VerdictChange
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.errors import SimulatorError
 from gridsieve.firmware.program import ProgramProcess, state
 from gridsieve.scenario.programs import BOTH_SCREEN
 
-_HEARINGS: Final = 20  # as many as `caught` gives a program to isolate a steady liar itself
+_HEARINGS: Final = 45  # as many as fit into the 50 rounds in which `caught` wants a liar left out
 _MARKS: Final = (
     None,
     *(Finding(verdict, "its program says so") for verdict in (SUSPECT, FAULTY, HIJACKED)),
@@ -36,6 +37,8 @@ class ProgramPolicy(Policy):
         self.listed: list[int] = []  # the neighbors in this round's line, by index
         # By slot: the rounds of the messages that were listed since others isolated their sender.
         self._shown: dict[int, set[int]] = defaultdict(set)
+        self._withheld: set[int] = set()  # slots
+        self.changes: list[VerdictChange] = []  # of those, for the node to record and clear
         self._process, self._replaced = process, replaced
         self._findings: dict[int, Finding | None] = {}  # by slot, from the last answer
         self._setpoint = 0.0
@@ -81,10 +84,14 @@ class ProgramPolicy(Policy):
         shown, sent = self._shown[neighbor.slot], neighbor.message.round
         if neighbor.on_record is not EXCLUDED:
             shown.clear()
-            return is_heard
-        if not is_heard or sent in shown or len(shown) == _HEARINGS:
+        if (is_over := len(shown) == _HEARINGS) != (neighbor.slot in self._withheld):
+            self._withheld ^= {neighbor.slot}
+            word = "left_out" if is_over else "counted"
+            self.changes.append(VerdictChange(own.round, neighbor.index, word, "", -1))
+        if is_over or not is_heard or sent in shown:
             return False
-        shown.add(sent)
+        if neighbor.on_record is EXCLUDED:
+            shown.add(sent)
         return True
 
     def rule(self, message: Message) -> tuple[float, float]:

@@ -129,9 +129,15 @@ class Case:
     @property
     def facts(self) -> tuple[object, ...]:
         """What can change in the course of a run, and bears on how a round is judged."""
-        takes_readings = self.leaves_out or self.settings.control.policy == "screened"
         faults = self.faults, self.syncs.tobytes()
-        return self.settings.events, self.numbers, self.hits, faults, takes_readings
+        return self.settings.events, self.numbers, self.hits, faults, self.takes_readings
+
+    @property
+    def takes_readings(self) -> bool:
+        """A policy that takes none from afar has none to leave out. Nor has a program."""
+        if self.settings.control.policy == "screened":
+            return "left_out" not in self.unrecorded.tables
+        return self.leaves_out and not self.has_screening_programs
 
     def store(self, node: str) -> bytes | None:
         """The image of a node's store, if there is one."""
@@ -154,6 +160,11 @@ class Case:
         """The controllers that are known to have run on another host than the plant."""
         known = "sample_age" not in self.unrecorded.columns
         return hosts.remote_nodes(self.run, self.island.name) if known else []
+
+    @cached_property
+    def has_screening_programs(self) -> bool:
+        nodes = set(self.island.nodes)
+        return any(one.screens and nodes.intersection(one.nodes) for one in self.settings.programs)
 
     @cached_property
     def late(self) -> dict[int, int]:

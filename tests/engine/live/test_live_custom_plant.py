@@ -79,8 +79,9 @@ def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, wr
     part(1, 2).says("started")
     wait_for(lambda: sum(round > last for round in charges(tmp_path)) > 100)
     operator.stop(first.out)
-    first.ends(0)
-    assert first.summary["promises"]["safe"] == "held"
+    first.ends(3)
+    (reason,) = first.summary["inconclusive"]
+    assert "started afresh" in reason and first.summary["promises"]["safe"] == "inconclusive"
     assert any("started afresh" in line for line in first.summary["measured_faults"])
 
 

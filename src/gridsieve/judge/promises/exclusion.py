@@ -27,12 +27,6 @@ class Exclusion:
         self._setting, self._ledger, self._liar = setting, ledger, liar
         self._edges = setting.graph.watching(liar)
         self._neighbors = setting.graph.observer[self._edges]
-        # A policy that takes no readings from afar has none to leave out, and records nothing.
-        case = setting.case
-        screened = (
-            case.settings.control.policy == "screened" and "left_out" not in case.unrecorded.tables
-        )
-        self._takes_readings = screened or case.leaves_out
 
     def see(self, chunk: Chunk) -> None:
         setting, new, liar = self._setting, chunk.new, self._liar
@@ -44,7 +38,7 @@ class Exclusion:
         held = chunks.replay(chunk, before, nodes, writes)
 
         trusts = np.zeros(chunk.healthy.shape, bool)
-        if self._takes_readings:
+        if setting.case.takes_readings:
             trusts[new] = held == TRUSTED
         own = chunk.held[:, self._edges]
         trusts[:, self._neighbors] |= own & LEFT_OUT == 0

@@ -1,7 +1,5 @@
 """What a liar told one neighbor, and what of that arrived. Each answer is a mask by round."""
 
-from collections.abc import Hashable
-
 import numpy as np
 
 from gridsieve.judge import windows
@@ -9,7 +7,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Rows
-from gridsieve.judge.terms import NOTICE, SHARE_OFF, SUSPECT, VOLTAGE_OFF, Array
+from gridsieve.judge.terms import SHARE_OFF, VOLTAGE_OFF, Array
 
 
 class LinkOfLiar:
@@ -54,21 +52,6 @@ class LinkOfLiar:
             gaps = np.cumsum(~self._bound)
             counts &= gaps[at(sent)] == gaps[at(np.maximum(came - 1, sent))]
         return _mask(chunk, came[counts])
-
-    def withheld(self, chunk: Chunk, count: Hashable) -> Array:
-        """From a lie that its node may have kept from a screening program, until it shows one.
-
-        It does so once it has held the liar `suspect` for 20 rounds, on the word of others.
-        """
-        name, programs = (
-            chunk.setting.graph.names[self.observer],
-            chunk.setting.case.settings.programs,
-        )
-        if not any(one.screens and name in one.nodes for one in programs):
-            return np.zeros(len(chunk.rounds), bool)
-        suspect = chunk.held[:, self.edge] == SUSPECT
-        unlisted = self.lied(chunk) & (windows.streak(suspect) >= NOTICE)
-        return chunk.accrued(count, unlisted, suspect & ~self.arrived(chunk, 0)) > 0
 
     def far_off(self, chunk: Chunk) -> Array:
         """When a forgery is far from what its node would honestly have sent.
