@@ -18,7 +18,7 @@ def fails(value, reason):
 def test_stiff_converters_come_to_rest(filter_s):
     design = Design(droop=0.1, feedforward=0.9, droop_filter_s=filter_s)
     rig = on_lc_plant(design, lambda _: 0, told=True).run(200)
-    assert np.ptp([rig.plant.share[0] for _ in rig.each(20)]) < 0.02
+    assert np.ptp([rig.plant.share[0] for _ in rig.each(200)]) < 0.02
 
 
 @pytest.mark.parametrize("hz", [100, fails(10, "a slow loop on a small capacitor swings")])
