@@ -95,3 +95,10 @@ def test_a_change_in_a_profile_is_due_like_an_event(tmp_path, first, back, statu
     series["values"] = [1.1, 1.0, 1.0]
     run = calm(tmp_path / "run", series=[series], expect={"held": ["range"]})
     assert lose(run, "i", first, back).exit_code == status
+
+
+def test_an_outage_may_take_one_burst_of_an_attack_that_has_lied(tmp_path):
+    run = calm(tmp_path / "run", event(50, "hijack", "i/0", until=100, **LIE))
+    run.add_event(300, "hijack", "i/0", until=350, **LIE)
+    run.drop("events", "round == 300")
+    assert lose(run, "i", 290, 360).exit_code == 0

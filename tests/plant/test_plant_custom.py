@@ -307,7 +307,24 @@ def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
     assert ringing(tmp_path, plant).promises["agreement"] == "broken"
 
 
+@CAPACITOR
 def test_its_lines_are_not_called_weak_for_that(tmp_path):
     verdict = ringing(tmp_path, {"plant": Wrapped})
     assert verdict.promises["safe"] == "broken" and verdict.promises["agreement"] != "held"
     assert {one.cause for one in verdict.incidents}.isdisjoint({"weak_lines", "overload"})
+
+
+class Pulsing(Batteries):
+    def step(self, inputs):
+        for bus in range(len(inputs.load_a)):
+            inputs.load_a[bus] += 150 * (inputs.round % 2)
+        return super().step(inputs)
+
+
+def test_a_load_that_really_pulses_can_be_an_overload(tmp_path):
+    scenario = scenarios.from_dict(
+        {"rounds": 300, "island": [{"controllers": 4, "plant": Pulsing}]}
+    )
+    verdict = gridsieve.run(scenario, tmp_path / "o", engine="virtual").verdict
+    assert verdict.promises["agreement"] != "broken"
+    assert {one.cause for one in verdict.incidents} == {"overload"}

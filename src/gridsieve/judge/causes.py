@@ -12,12 +12,13 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, STEP_ROUNDS, Array
+from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
 from gridsieve.judge.verdict import Cause
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 _FULL = 0.95  # of the limit on shares
 _STEP = 0.05  # of the smallest rating
+_STEP_ROUNDS = 3
 _FLOW_PASSES = 6
 _BISECTIONS = 20
 _DROOP_PASSES = 60
@@ -186,8 +187,8 @@ class Causes:
             if hit.event.do in ("trip", "line") or hit.event.traits.drives
             for at in (hit.start, hit.until)
         ]
-        jolted = windows.lately(np.isin(chunk.rounds, jolts), STEP_ROUNDS)
-        result: Array = (jolted | (chunk.loads.moved(STEP_ROUNDS) > _STEP))[self._rows]
+        jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
+        result: Array = (jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP))[self._rows]
         return result
 
     def _held(self, should_give_more: Array) -> Array:

@@ -10,7 +10,7 @@ from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
 from gridsieve.judge.responses import Response, slopes_kw, unexplained
 from gridsieve.judge.rig_loads import Readings, held_to
-from gridsieve.judge.terms import CALM, STEP_ROUNDS, Array
+from gridsieve.judge.terms import CALM, Array
 from gridsieve.scenario import dynamics
 from gridsieve.scenario.model import Scenario
 
@@ -39,12 +39,7 @@ class CustomLoads(Loads):
         self._errors = error * np.pad(np.abs(grid.incidence), ((0, 0), (0, 1)))
         found = limits.flagged(settings, grid, stated, true.share, true.flags)
         self._limits = held_to(true, CALM)
-        # A load flow goes only by what outlasts a step, which the current of a ringing does not.
-        low, high = (
-            windows.trailing(end, more_kw, STEP_ROUNDS) for end in (np.minimum, np.maximum)
-        )
-        lasting_kw = np.clip(0, low, high)
-        super().__init__(grid, found._replace(current_kw=stated.current_kw + lasting_kw))
+        super().__init__(grid, found._replace(current_kw=stated.current_kw + more_kw))
 
     def moved(self, before: int) -> Array:
         """What the voltage's own moves can explain is no load that moves, nor is what is slight."""

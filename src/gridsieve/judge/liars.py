@@ -58,6 +58,11 @@ class Hijack:
     plainly_told: set[int]  # the neighbors to which it tells a lie that is proof by itself
     must_catch: bool
 
+    @property
+    def attack(self) -> Hashable:
+        """The same for all of its bursts, each of which is an event."""
+        return self.node, self.cleaned, repr(_lie_of(self.hit.event))
+
 
 class Liars(Progressing):
     derived = ("_first_lies", "hijacks", "_past")
@@ -124,14 +129,14 @@ class Liars(Progressing):
 
     def problems(self) -> list[str]:
         """The hijacks that never lied, unless the scenario or the attack would have it so."""
-        found = []
+        found, tested = [], {one.attack for one in self.hijacks if one.hit.first_lie is not None}
         for hijack in (one for one in self.hijacks if one.hit.first_lie is None):
             hit = hijack.hit
             words = f"event {hit.number} (hijack of {hit.node}) never sent a false value"
             if self._had_chances(hijack):
                 if hit.event.traits.must_lie and self._setting.graph.degree[hijack.node]:
                     found.append(words)
-            elif self._was_away(hijack):
+            elif hijack.attack not in tested and self._was_away(hijack):
                 found.append(f"{words} that is on record, as a measured fault kept the node away")
         return found
 
@@ -153,8 +158,7 @@ class Liars(Progressing):
         for hijack, hit in self._with_origins():
             if hit.first_lie is None:
                 continue
-            # An attack may come in bursts, each of which is an event.
-            attack, since = (hijack.node, hijack.cleaned, repr(_lie_of(hit.event))), {}
+            attack, since = hijack.attack, {}
             for edge, wait, _ in hijack.told:
                 since[edge] = unanswered.get((attack, edge), wait.start)
                 if wait.met is not None:

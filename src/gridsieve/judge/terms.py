@@ -19,7 +19,6 @@ ORDER: Final = 50  # to carry out an operator's order
 HANDED_BACK: Final = 100  # of connection, in which a neighbor must hand an isolation back
 TIMELY: Final = rounds.TIMELY_ROUNDS
 MENDING: Final = 60  # after its sensor is mended, until a node's estimates are judged
-STEP_ROUNDS: Final = 3  # after a step of the loads, until any controller can have answered it
 LINGERING: Final = MENDING + QUIET  # and until it can no longer cause a false alarm
 START_UP: Final = 20  # what a real process may take to start or wake
 UNSEEN_SYNC: Final = 6  # what a real sync may take, and not be measured
