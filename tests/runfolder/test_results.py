@@ -136,6 +136,9 @@ def test_a_new_folder_gets_the_outside_faults_of_its_parts(frames, shell):
     shell("verify", "run", "--outside", fault(shell, "a/1"), expect=3)
     shell("gather", "new", "run", "--no-report")
     assert [one["nodes"] for one in summary(shell.folder / "new")["outside"]] == [["a/1"]]
+    (shell.folder / "new/outside.toml").write_text("")
+    shell("gather", "new", "run", "--no-report")
+    assert not (shell.folder / "new/outside.toml").read_text()
 
 
 def test_compare_has_the_figures_of_a_live_runs_thinned_rounds(frames, shell):

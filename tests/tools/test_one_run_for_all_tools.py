@@ -126,3 +126,7 @@ def test_the_report(done):
     assert "liars isolated 1 of 2" in words
     assert "listed incidents that break safe" in words
     assert f"{verdict.unlisted_incidents} more incidents are not listed" in words
+
+
+def test_compare_says_whose_figures_lack_the_thinned_rounds(done):
+    assert "only of the rounds that its budget" in gridsieve.compare(done, done, workers=1).words[0]

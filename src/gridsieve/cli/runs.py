@@ -206,6 +206,8 @@ def gather(
     from gridsieve.gathering import gather
     from gridsieve.judge import outside
 
+    has_its_own = (folder / outside.FILE_NAME).exists()  # which may have been corrected
+    told = [] if has_its_own else [fault for part in parts for fault in outside.stored(part)]
     early = _Early(folder)
     verdicts = Verdicts(
         workers, tell=early.tell, islands=None if tables and not islands else [*islands]
@@ -224,7 +226,7 @@ def gather(
             info = gather.gather(
                 folder, parts, islands=verdicts.islands, workers=workers, note=terminal.note
             )
-            outside.keep([fault for part in parts for fault in outside.stored(part)], folder)
+            outside.keep(told, folder)
         except (KeyboardInterrupt, OSError) as error:
             raise _with_advice(error, folder) from None
         if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run

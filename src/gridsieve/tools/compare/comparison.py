@@ -165,6 +165,11 @@ def _lengths(runs: list[api.Run], pairs: list[tuple[Case, Case]]) -> list[str]:
         for one, other in pairs
         if one.rounds != other.rounds
     ][:1]
+    notes += [
+        f"The figures of {run.folder} are only of the rounds that its budget of disk kept."
+        for run in runs
+        if run.verdict.verifiable < 1 and run.verdict.engine == "virtual"
+    ]
     if missing := len(ran) - len(pairs):
         notes.append(f"Left out: {counted(missing, 'island')} that only one of them ran.")
     return notes
