@@ -6,6 +6,8 @@ A model that tested several hosts cut one off, let it isolate a liar, and killed
 
 **Mend.** A host logs its isolations as news too. At a restart it passes all of them on again once its backup has the log, and host 0 tells each only once. A mark of how far host 0 had heard was weighed, but that too can be lost, or host 0 with it.
 
-**What stays.** Marks and faults from before the restart are not told again, nor is anything after the loss of the disk.
+A model that tested this found a third form, with no restart. A host whose rounds ended during a cut freed its news only after the verdict. So before the verdict, host 0 also tells each logged isolation that it has not heard of. `test_host_0_tells_the_isolations_of_a_host_that_ended_without_a_backup` shows that.
+
+**What stays.** Marks and faults are not told afterwards in any of these forms.
 
 **Test.** `test_isolations_that_were_held_back_are_told_once_after_a_restart`.

@@ -222,3 +222,16 @@ def test_isolations_that_were_held_back_are_told_once_after_a_restart(part, writ
     lines = map(json.loads, (tmp_path / "feed.jsonl").read_text().splitlines())
     told = [(one["observer"], one["subject"]) for one in lines if one["type"] == "isolation"]
     assert sorted(told) == sorted(first.isolations())
+
+
+@pytest.mark.serial
+def test_host_0_tells_the_isolations_of_a_host_that_ended_without_a_backup(part, write, tmp_path):
+    write(scenario(100, hijack(30, "isle-1/0"), islands=2))
+    code = (
+        "from gridsieve.engine.cluster.peer import Cluster\nCluster.backup_has = lambda *_: False"
+    )
+    (tmp_path / "sitecustomize.py").write_text(code)
+    first = part(0, 2, "--feed", "feed.jsonl")
+    part(1, 2, env={"PYTHONPATH": str(tmp_path)})
+    first.ends(0)
+    assert (tmp_path / "feed.jsonl").read_text().count('"isolation"') == len(first.isolations()) > 0

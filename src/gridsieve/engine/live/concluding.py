@@ -31,7 +31,7 @@ def give_verdict(
     """
     try:
         found = verdicts.conclusion = conclude(out, scenario, judges, parts, verdicts.rival)
-        verdicts.settled(found.info)
+        verdicts.settled(found)
         verdicts.tell(found.verdict)
         if any(info.complete for info in found.sources.gathered):  # its tables never shrink
             verdicts.islands = None

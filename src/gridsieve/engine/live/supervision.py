@@ -21,8 +21,9 @@ from gridsieve.engine.live.startup import Startup
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import SimulatorError
+from gridsieve.gathering.conclusion import Conclusion
 from gridsieve.records import log
-from gridsieve.records.info import LAST_MOMENTS_S, RunInfo
+from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.records.observations import (
     Behind,
     Broken,
@@ -75,6 +76,7 @@ class Supervision:
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._earlier: list[Isolated] = []  # likewise, to be told again
         self._isolations: set[Observation] = set()  # that have been told
+        self._tells_of_all = part.host == 0 and not part.alone
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
         self._laggards = Laggards(part.names, part.layout.cell, part.period())
@@ -319,15 +321,18 @@ class Supervision:
             self._progress.note("--fail-fast ends the run")
             self._dispatcher.stop("interrupted")
 
-    def tell_what_counts(self, run: RunInfo) -> None:
-        """Only all the logs together say where a stop has ended a cell."""
+    def tell_what_counts(self, found: Conclusion) -> None:
+        """Only all the logs say where a stop has ended a cell, and what a host still holds back."""
+        run, lives = found.info, found.course.history.incarnations.values()
+        if self._tells_of_all:
+            self._tell([*ByKind(one for life in lives for one in life.observations)[Isolated]])
         ends, held = run.island_rounds, self._after_the_stop
         self._tell([seen for island, seen in held if seen.round < ends.get(island, run.rounds_run)])
         self._progress.wait()
 
     def _tell(self, news: list[Observation]) -> None:
         news = [one for one in news if not (isinstance(one, Isolated) and one in self._isolations)]
-        if self._part.host == 0 and not self._part.alone:
+        if self._tells_of_all:
             self._isolations.update(one for one in news if isinstance(one, Isolated))
         self._progress.news(news)
         for seen in news:
