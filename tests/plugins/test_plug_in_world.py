@@ -1,6 +1,7 @@
 """The user's code sees the same world on each engine, and on each host."""
 
 import gc
+import subprocess
 import sys
 from pathlib import Path
 from random import Random
@@ -21,6 +22,7 @@ ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--policy", "mine.py:Mine", "--rounds", 120
 CRASH = "--set", 'event=[{at=30,until=60,do="crash",nodes=["isle/1"]}]'
 TWICE = "--set", CRASH[1].replace("[{", '[{at=5,until=15,do="crash",nodes=["isle/1"]},{')
+WIPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each needs its own thread")
 TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only one spare")
 POLICY = """
 import os
@@ -97,7 +99,7 @@ def test_so_has_each_run_of_a_sweep(shell, held):
         "LOG = open('log', 'w')",
         "DATA = open(__file__)",
         "import pandas as pd; pd.DataFrame(dict(a=[1])).to_parquet('t'); pd.read_parquet('t')",
-        f"LOG = open('log', 'w'); {HOLDINGS['thread'][0]}",
+        pytest.param(f"LOG = open('log', 'w'); {HOLDINGS['thread'][0]}", marks=WIPED),
         "import socket; SERVER = socket.create_server(('127.0.0.1', {port}))",
         "import fcntl; LOCK = open('lock', 'a+'); fcntl.flock(LOCK, fcntl.LOCK_EX)",
         "import fcntl; LOCK = open('lock', 'a+'); fcntl.lockf(LOCK, fcntl.LOCK_EX)",
@@ -119,6 +121,23 @@ def test_one_files_lock_does_not_take_another_files_threads(shell):
     island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
     (shell.folder / "two.toml").write_text(island.format("locks") + island.format("mine"))
     shell("run", "two.toml", "--out", "o", "--no-report", "--rounds", 40)
+
+
+@pytest.mark.serial
+def test_a_log_does_not_take_a_files_threads(shell):
+    top, start = HOLDINGS["thread"]
+    write(shell, f"LOG = open('log', 'w'); {top}", start)
+    shell(*RUN)
+
+
+@pytest.mark.serial
+def test_openmp_works_in_controllers_that_share_a_load(shell):
+    source = b"int f(void) { int s = 0;\n#pragma omp parallel num_threads(2)\ns = 1; return s; }"
+    build = "cc", "-shared", "-fPIC", "-fopenmp", "-xc", "-", "-o", shell.folder / "model.so"
+    subprocess.run(build, input=source, check=True)
+    top = "import ctypes, signal, pyarrow.parquet; MODEL = ctypes.CDLL('./model.so'); MODEL.f()"
+    write(shell, top, "signal.alarm(20); MODEL.f(); signal.alarm(0)")
+    shell(*RUN)
 
 
 def test_a_sweep_keeps_no_lock_between_its_runs(shell):

@@ -25,7 +25,7 @@ from gridsieve.plugins.identity import Stamps
 from gridsieve.plugins.loading import KEPT, START_S, files, load, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
-from gridsieve.system import kernel, processes, workers
+from gridsieve.system import kernel, processes, threads, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
@@ -93,16 +93,17 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
 def share(spec: str) -> bool:
     """Load a file for all later forks of this process. False if each must load it for itself.
 
-    Each cannot, if it takes something that only one process can have, such as a port.
+    Each cannot, if it takes something that only one process can have, such as a port or a lock.
     """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(be_silent) as helper:
-            inherited = helper.call(_exclusive)
+            inherited = helper.call(_locked)
             is_shared = helper.call(_survives_a_fork, spec, True)
-            if not (is_shared or helper.call(_exclusive) - inherited) and _loads_again(spec):
+            if not (is_shared or helper.call(_locked) - inherited) and _loads_again(spec):
                 keep(spec.rpartition(":")[0], helper.call(_being_read))
                 return False
         load(spec, object)
+        threads.pause_openmp()
     return True
 
 
@@ -125,14 +126,10 @@ def _being_read() -> list[str]:
     return [file for file in read if not file.startswith(("/proc/", "/sys/"))]
 
 
-def _exclusive() -> set[int]:
-    """The descriptors of files that a second load may wait for without end, or may empty."""
-    modes = {one: flags & (os.O_WRONLY | os.O_APPEND) for one, flags in kernel.open_files().items()}
-    return {one for one, mode in modes.items() if mode == os.O_WRONLY or _is_locked(one)}
-
-
-def _is_locked(descriptor: int) -> bool:
-    return bool(re.search(r"lock:.* WRITE ", Path(f"/proc/self/fdinfo/{descriptor}").read_text()))
+def _locked() -> set[int]:
+    """The descriptors with an exclusive lock, for which a second load may wait without end."""
+    infos = {one: Path(f"/proc/self/fdinfo/{one}").read_text() for one in kernel.open_files()}
+    return {one for one, info in infos.items() if re.search(r"lock:.* WRITE ", info)}
 
 
 def _loads_again(spec: str) -> bool:
@@ -177,11 +174,12 @@ def _first_draws(spec: str) -> list[object] | None:
         seed(*given, **named)
 
     random.seed = noted
-    inherited = _exclusive()
-    if not _survives_a_fork(spec) or any(map(_is_locked, _exclusive() - inherited)):
+    inherited = kernel.open_descriptors()
+    if not _survives_a_fork(spec) or _locked() - inherited:
         return None
-    if _exclusive() - inherited:  # its log matters more than its draws
-        return []
+    modes = (flags for one, flags in kernel.open_files().items() if one not in inherited)
+    if any(mode & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY for mode in modes):
+        return []  # each load would empty that log, which matters more than its draws
     makers: list[Any] = [one for one in _globals(spec) if type(one).__name__ in _GENERATORS]
     return None if calls else [one.random() for one in makers if "random" in type(one).__module__]
 
