@@ -8,6 +8,6 @@ A model that tested several hosts parted host 0 from hosts 1 and 2, and started 
 
 **Cost.** Of three hosts, if one is lost for good and another then loses its disk, the run is inconclusive until `gather --hosts`. Nothing tells that from the partition.
 
-**What stays.** A replacement that restarts once more within the same partition has a disk by then, and votes.
+**What failed.** My first form went by the empty disk alone. A model that tested it restarted the replacement once, and got both verdicts again. The part's file now says that its disk came in late.
 
 **Test.** `test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority`.

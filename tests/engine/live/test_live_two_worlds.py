@@ -120,9 +120,9 @@ def test_a_run_is_held_unless_a_promise_broke_as_its_host_failed(part, write, tm
     first.ends(*(1, 3) if breaks else (0,))
 
 
-@pytest.mark.parametrize("has_met", [False, True])
+@pytest.mark.parametrize(("has_met", "restarts"), [(False, 0), (False, 1), (True, 0)])
 def test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority(
-    part, write, has_met
+    part, write, has_met, restarts
 ):
     write(scenario(ENDLESS))
     first, second, third = (part(at, 3, "--wait", 9) for at in range(3))
@@ -131,6 +131,10 @@ def test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority
     shutil.rmtree(second.out)
     if not has_met:
         third.kill(first)
+    for _ in range(restarts):
+        (spare := part(1, 3, "--wait", 9)).says("started")
+        wait_for((spare.out / "host-1/records/part.json").exists)
+        spare.kill(first)
     part(1, 3, "--wait", 9).says("started")
     if has_met:
         third.kill(first)

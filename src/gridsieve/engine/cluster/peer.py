@@ -115,7 +115,7 @@ class Cluster(Peers):
         self._last_word = Relieve(judged=False) if part.host else Farewell()
         self._news = Newsroom()
         self._glancer = Glancer(part.scenario)
-        self._ended = self._closed = self._listens = False
+        self._ended = self._closed = self._listens = self._is_spare = False
 
     def join(self, held: HostLog, dispatcher: Dispatcher, interrupts: Interrupts) -> Joined:
         self._held, self._dispatcher, self._interrupts = held, dispatcher, interrupts
@@ -199,6 +199,7 @@ class Cluster(Peers):
             out=Out.of(self._out),
             origin=self._origin,
             incarnation=group.clock.first,
+            is_spare=self._is_spare,
         )
         with self._saving:
             self._file.saved = saved
@@ -277,7 +278,8 @@ class Cluster(Peers):
                 heard = sum(self._dispatcher.book.has_answered(at, question) for at in others[1:])
             return 2 * (len(others) - heard) > len(self._part.names)
 
-        if self._part.host and self._file.saved is None:
+        self._is_spare = self._file.saved is None or self._file.saved.is_spare
+        if self._part.host and self._is_spare:
             self._server.may_have_a_twin = may_have_a_twin
         self._interrupts.until(lambda: self._relay.has_heard(others, question), self._part.wait_s)
 

@@ -58,6 +58,7 @@ class Saved(msgspec.Struct):
     origin: Out = Out()  # host 0's
     incarnation: int = 0  # the last that ran on this disk
     left: bool = False  # it was told to end while the run went on, and host 0 took its log
+    is_spare: bool = False  # this disk came into the run after round 0, and another may run on
 
     @property
     def run(self) -> str:
