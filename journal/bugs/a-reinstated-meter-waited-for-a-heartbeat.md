@@ -9,6 +9,7 @@ The order reaches the far ends too, so they now sign at once. The test is `test_
 
 A `faulty` meter was still `trusted` until those readings came, and for good if it had one far end. The same happened when that far end was reinstated.
 A meter now keeps what it knows of who moved. But as malware may have made that up, it renews no mark until the far end disputes its voltage anew. The old mark stands for its usual 50 rounds, and so does one that came of votes.
+A model that tested this reinstated the far end within those rounds, which voided its new vote. The time now starts again then.
 
 Of 150 fresh runs in which a broken meter, its far end or the whole island is reinstated, 54 failed. Now 51 of those pass, and none newly fails.
 The price is that a meter which a liar has misled stays `faulty` for up to 50 rounds after that liar is reinstated. In 150 such runs, none newly failed.

@@ -1,5 +1,7 @@
 """A meter blames itself only for a move that it has watched last."""
 
+from pathlib import Path
+
 import pytest
 from control_rig import setting
 from test_control_rest import all_is_well, chain, event, written
@@ -207,3 +209,17 @@ def test_a_meter_with_one_far_end_is_faulty_after_a_reinstatement_until_it_is_me
     island["plain"].append(("p", 10))
     case = written(dict.fromkeys("abc", 20), chain("xapbc", 0.03), *events, rounds=420, **island)
     assert all_is_well(case).promises["caught"] == "held"
+
+
+def test_the_votes_get_their_time_again_if_the_far_end_is_reinstated_next():
+    assert attempt(api.load(Path(__file__).with_name("two-reinstatements.toml"))).failures == []
+
+
+def test_a_lines_noise_is_no_droop_of_a_small_far_converter():
+    bias = event(100, "sensor", "m", sensor="voltage", fault="bias", size=0.03)
+    island = {"plain": [("x", 3)], "meters": [{"name": "m", "bus": "x"}], "dynamics": True}
+    island["links"] = ["ab", "bc", "ca", "ma", "mb"]
+    case = written({"a": 2, "b": 90, "c": 90}, chain("xabc", 0.03), bias, kw=250, **island)
+    case["island"][0]["buses"][0]["rating_kw"] = 5
+    trial = attempt(api.build(case | {"rounds": 170, "sensors": {"current_noise": 0.003}}))
+    assert trial.promises["caught"] == "held"

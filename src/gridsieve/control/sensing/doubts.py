@@ -163,14 +163,15 @@ class Doubts:
     def forget(self, node: i64) -> None:
         """It has been reinstated. If it is this node, it may have been shown anything."""
         self._signed.pop(node, None)
+        recounting = self._sensors.round < self._recount_until and node in self._at_odds
+        if recounting or (self._outvoted and node == self._me):
+            self._recount_until = self._sensors.round + FLOOD_ROUNDS
         for other in self._grid.witnessed[self._me] if node == self._me else [int(node)]:
             self._until.pop(other, None)
             self._early.pop(other, None)
             self._clear(other)
         if node == self._me:
             self._witnesses.clear()
-            if self._outvoted:
-                self._recount_until = self._sensors.round + FLOOD_ROUNDS
         if self._meter is not None:
             self._meter.note_reinstatement(node)
         if node >= self._grid.converters and self._is_wired[node]:

@@ -3,11 +3,7 @@
 The ``accuracy`` is that of the node that reads the line's current.
 """
 
-from typing import Final
-
 from gridsieve.control.site import Accuracy, Feeder, Site
-
-_SHORTEST_PULSE_ROUNDS: Final = 0.1  # of a voltage that moves a line's current
 
 
 def ohm_room(
@@ -28,14 +24,8 @@ def flows(accuracy: Accuracy, current: float) -> bool:
     return abs(current) > accuracy.current_tolerance(current)
 
 
-def reactance(site: Site, line: Feeder) -> float:
-    """The most that a line's inductance drops, for each unit by which its current moves.
-
-    A far converter carries a step of its load alone, and droops by it, until the line takes over.
-    """
-    grid = site.grid
-    most = site.slowest.line_ms / grid.round_ms / _SHORTEST_PULSE_ROUNDS * line.resistance
-    for far in line.ends:
-        if far < grid.converters:
-            most = max(most, grid.make(far).droop * grid.ratings[site.index] / grid.ratings[far])
-    return most
+def far_droop(site: Site, line: Feeder) -> float:
+    """The greatest droop of a converter at the line's far end, in this node's units."""
+    grid, mine = site.grid, site.grid.ratings[site.index]
+    ends = [far for far in line.ends if far < grid.converters]
+    return max([grid.make(far).droop * mine / grid.ratings[far] for far in ends], default=0.0)
