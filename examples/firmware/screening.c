@@ -9,7 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32, STRIKES = 5, SETTLING_ROUNDS = 30 };
+enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32, STRIKES = 5 };
 enum mark { TRUSTED, SUSPECT, FAULTY, HIJACKED };
 
 static double next(void)
@@ -22,21 +22,24 @@ static double next(void)
 
 /* Converters share the load, so an honest estimate is near the share that its sender measures.
  * A message that is far off is not used, and five in a row isolate the sender. A sender whose
- * readings are off its droop line has a broken sensor instead. Once that is mended, its estimate
- * needs a while to come back. */
-static enum mark screen(int index, long sent, double gap, double droop_miss, int *usable)
+ * readings are off its droop line has a broken sensor instead. That fault lingers while its
+ * estimate comes back, or while it reads no current or an overload. */
+static enum mark screen(int index, long sent, double gap, double share, double droop_miss,
+                        int *usable)
 {
     *usable = 1;
 #ifndef NO_DEFENCE
     static int lies[MOST_NODES], faults[MOST_NODES];
-    static long newest[MOST_NODES], settled[MOST_NODES];
+    static long newest[MOST_NODES];
+    static double gaps[MOST_NODES];
     int broken = fabs(droop_miss) > 0.006, far = fabs(gap) >= 0.25;
     *usable = !far && !broken;
     if (sent > newest[index]) {
-        faults[index] = broken || (far && faults[index] >= STRIKES) ? faults[index] + 1 : 0;
-        if (faults[index] >= STRIKES)
-            settled[index] = sent + SETTLING_ROUNDS;
-        lies[index] = far && sent >= settled[index] ? lies[index] + 1 : 0;
+        int lingers = fabs(gap) < gaps[index] || fabs(share) > 1.0 || fabs(share) < 0.02;
+        broken |= far && lingers && faults[index] >= STRIKES;
+        faults[index] = broken ? faults[index] + 1 : 0;
+        lies[index] = far && faults[index] < STRIKES ? lies[index] + 1 : 0;
+        gaps[index] = fabs(gap);
     }
     newest[index] = sent;
     if (faults[index] >= STRIKES)
@@ -78,7 +81,7 @@ int main(void)
             int index = next(), age = next(), usable;
             double their_est_voltage = next(), their_est_share = next();
             double their_voltage = next(), their_share = next(), their_setpoint = next();
-            marks[i] = screen(index, round - age, their_est_share - their_share,
+            marks[i] = screen(index, round - age, their_est_share - their_share, their_share,
                               their_voltage + droop * their_share - their_setpoint, &usable);
             if (usable)
                 est_voltage += their_est_voltage, est_share += their_est_share, used++;

@@ -17,7 +17,7 @@ A very long warm-up, a limit that is narrowest in the middle, and a program that
 
 - One more detector, the scout, hears the whole lie from the first event to the last, up to 160 rounds ahead of the run. Each objection takes a fifth off the lie. It costs at most four imagined rounds in a real one.
 - False readings are tried like false estimates, and the imagined detector hears all its neighbors.
-- An objection counts only if the truth does not meet it too. A model that tested this had a check for a stuck sensor, which fired in the noiseless imagined grid. The lie shrank to nothing, and a useless detector held.
+- An objection counts only if the truth does not meet it too. A model that tested this had a check for a stuck sensor, which fired in the noiseless imagined grid. The lie shrank to nothing, and a useless detector held. Another model then hid a real limit behind such a check, so the liar's imagined readings now move by a millionth. A check that asks for more noise still hides it.
 
 **What failed.** I ran the trials on copies of a screening program, and the example no longer caught a steady `stealth`. That model showed that the 56 copies spoil a program's log, fail on its device, and cost a live restart its verdict. So I took that back, and `test_stealth_stays_within_what_the_program_accepts` is still expected to fail.
 It also found that I had called `prepare` before `judge`, and had left the other neighbors' fields at 0.

@@ -4,6 +4,8 @@ A model that tested the connectors found this, in 0.4.0 too. 12 of its 90 drawn 
 
 The program counted strikes for a broken sensor and for a lie together. After a repair the readings are sound while the estimate is still off, so the old strikes isolate the node at once.
 
-It now counts them apart, and counts no lie for 30 rounds after a fault. Six runs with a mended bias had three false isolations each before, and none after. The test is `test_the_example_isolates_no_node_whose_sensor_is_mended`.
+It now counts them apart. A fault lingers while the node's estimate comes back, or while it reads no current or an overload. Six runs with a mended bias had three false isolations each before, and none after.
 
-Another model found that a dead ammeter still got its node isolated. A node that is marked `faulty` now stays so while its estimate is far off. The test is `test_nor_one_whose_ammeter_is_dead`.
+**What failed.** Counting no lie for 30 rounds after a fault: a second model showed that a dead ammeter still got its node isolated. Keeping the fault for as long as the estimate is far off: a third showed that a liar was then never isolated.
+
+The tests are `test_the_example_isolates_no_node_whose_sensor_is_mended` and the two after it. The example does not check its own sensors, so a dead ammeter still breaks `safe`.

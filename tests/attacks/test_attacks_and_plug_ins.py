@@ -166,3 +166,7 @@ def test_hurried_trials_are_few():
     controller = Controller(kit.site, kit.keys, Limit(kit.site, {}), 1, None, [])
     Malware(scenario, scenario.islands[0], controller, hurried=True)
     assert 1000 < len(calls) < 4500
+
+
+def test_a_check_for_stuck_readings_hides_no_limit_from_stealth():
+    assert 0.05 < share_lie(run([STEALTH], f"{PLUG_INS}:StuckOrFar")) < 0.2

@@ -4,7 +4,7 @@ from statistics import median
 
 from gridsieve.attacks import Attack
 from gridsieve.control.baselines import Average
-from gridsieve.control.neighbor import HIJACKED, Finding
+from gridsieve.control.neighbor import HIJACKED, SUSPECT, Finding
 from gridsieve.control.sample import Sample
 from gridsieve.control.screened import Screened
 
@@ -118,7 +118,7 @@ class Useless(Average):
 
     def judge(self, own, neighbor):
         heard = [one for one in own.neighbors if one.hears_us and not one.message.flags]
-        moved = abs(neighbor.message.share - neighbor.previous.share) > 1e-9
+        moved = abs(neighbor.message.share - neighbor.previous.share) > 1e-5
         self.still = 0 if moved else self.still + 1
         fires = {
             "order": self.prepared_in == own.round,
@@ -128,3 +128,11 @@ class Useless(Average):
             "long stuck": self.still > 500,
         }
         return Finding(HIJACKED, "it fires") if fires[self.options["check"]] else None
+
+
+class StuckOrFar(Average):
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        if sent.share == neighbor.previous.share or abs(sent.est_share - own.est_share) > 0.2:
+            return Finding(SUSPECT, "stuck or far")
+        return None

@@ -281,6 +281,12 @@ def test_nor_one_whose_ammeter_is_dead(tmp_path):
     assert not example(tmp_path, event=[fault], rounds=600).verdict.false_isolations
 
 
+def test_but_one_that_lies_from_its_repair_on(tmp_path):
+    fault = {"at": 250, "until": 300, "do": "sensor", "sensor": "current", "fault": "bias"}
+    events = [fault | {"size": 0.2, "nodes": ["isle/2"]}, LIAR | {"at": 300}]
+    assert example(tmp_path, event=events, rounds=400).verdict.liars[0].fate == "isolated"
+
+
 def test_no_man_in_the_middle_makes_a_detectors_node_isolate_the_sender(tmp_path):
     gross = {"at": 250, "do": "intercept", "nodes": ["isle/2"], "voltage": 1000}
     run = four_steady(tmp_path, gross, rounds=280, program=[], control={"policy": Alert})

@@ -37,6 +37,15 @@ def test_a_restart_loads_the_first_version_or_ends_the_run(shell, edited, status
     assert (f"{edited} has changed since the run began" in said) == bool(status)
 
 
+@pytest.mark.serial
+def test_so_does_one_that_shares_its_load_and_the_weights_that_are_open(shell):
+    policy = "".join(line for line in POLICY.splitlines(True) if "Thread" not in line)
+    for name, text in {"mine.py": policy, "gains.py": "", "weights": ""}.items():
+        (shell.folder / name).write_text(text)
+    options = "--policy", "mine.py:Mine", "--set", "control.options.edited=weights"
+    assert "weights has changed since" in shell(*RUN, *CRASH, *options, expect=3).stderr
+
+
 @pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
 @pytest.mark.parametrize(
     ("deed", "status"),

@@ -23,6 +23,7 @@ _CREEP: Final = 40  # rounds over which it is brought in
 _REHEARSED: Final = 6000  # of the run's first rounds, at most, are played before a trial
 _HURRIED: Final = 100  # or so many while the clock runs, when long trials would cost rounds
 _SHORT_LEAD_IN: Final = 20  # likewise
+_DITHER: Final = 1e-6  # or the liar's sensors would look stuck
 _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
 
 
@@ -148,7 +149,8 @@ class _Link:
         mine, message = _at_rest(judge, own, round + 1), _at_rest(sender, self._theirs, round)
         sender.prepare(self._theirs, message)
         message.est_voltage, message.est_share = _VOLTAGE + lie[0], _SHARE + lie[1]
-        message.voltage, message.share = _VOLTAGE + lie[2], _SHARE + lie[3]
+        noise = _DITHER * (round % 2)
+        message.voltage, message.share = _VOLTAGE + lie[2] + noise, _SHARE + lie[3] + noise
         message.reference = message.voltage + sender.site.make.droop * message.share
         liar.note_previous(liar.adopt(message, own.round, True))
         for other in own.neighbors[1:]:

@@ -48,6 +48,7 @@ class _Kept(threading.local):
 
 
 _kept = _Kept()
+_open_data: list[Stamps] = []
 _reached: dict[Path, dict[str, Path]] = {}  # as each file's last try-out found it
 os.register_at_fork(after_in_child=lambda: vars(_kept).clear())
 
@@ -102,9 +103,17 @@ def share(spec: str) -> bool:
             if not (is_shared or helper.call(_locked) - inherited) and _loads_again(spec):
                 keep(spec.rpartition(":")[0], helper.call(_being_read))
                 return False
+        before = kernel.open_descriptors()
         load(spec, object)
         threads.pause_openmp()
+        _open_data.append(Stamps(f"/proc/self/fd/{at}" for at in {*kernel.read_files()} - before))
     return True
+
+
+def require_open_data() -> None:
+    """What the shared loads keep open must be as it was."""
+    for stamps in _open_data:
+        stamps.require()
 
 
 def keep(file: str, data: list[str]) -> None:

@@ -96,7 +96,7 @@ class Stamps:
         for path, (version, digest) in self._stamps.items():
             is_touched = (only is None or path in only) and _versions([path]) != version
             if is_touched and file_digests([path]) != digest:
-                raise SimulatorError(f"{path} has changed since the run began")
+                raise SimulatorError(f"{os.path.realpath(path)} has changed since the run began")
 
 
 def program_digests(scenario: Scenario) -> dict[str, str]:
