@@ -29,7 +29,26 @@ Leaving rises free was wrong too. Liars then made one converter leap up, and tha
 The limit works through the room that a message states for its share's error. So neighbors redo the same law as before, and stored proofs stay valid.
 A program, or a policy with its own `steer`, gets no limit, as that room cancels a lift which it may not have.
 
+## A swell without a jump
+
+My own draw of honest sites then showed harm. Sun that rises over 3 to 50 rounds is no jump at the far converters, so they shed slowly. One swell lasted 24 rounds, where it had lasted 7.
+So a node also adds up the share that a rising voltage takes off it. Liars can cause that too. If it freed the node for 150 rounds, 52 of 210 attacked islands failed; for 30 rounds, 17; without it, 8.
+The test is "a swell without a jump" in `tests/attacks/test_attack_sites.py`.
+
+## On fresh seeds
+
+This is the final rule, with the haste in a sag and the lift in doubt.
+
+| sites | failed before | mended | newly broken | unsafe with a cause before | mended | new |
+|---|---|---|---|---|---|---|
+| 450 with a lying majority | 163 | 135 | 4 | 18 | 15 | 5 |
+| 400 with a ramp of sun or load | 0 | 0 | 0 | 99 | 0 | 1 |
+| 150 with a far swell | 0 | 0 | 0 | 56 | 29 | 0 |
+| 150 near an overload | 4 | 1 | 0 | 95 | 0 | 0 |
+
+The newly broken among these were not traced.
+
 ## What is left
 
 - Near the low voltage limit, a false estimate lets the filter allow a share of up to 1. The ammeter's error and a ringing of the filters then pass it by under 0.01.
-- Liars who begin within 150 rounds of a start or a jump can cause new jumps, and so keep the limit off.
+- Liars who begin within 150 rounds of a start or a jump can cause new jumps, and so keep the limit off. They can also lift it briefly by a swell.

@@ -21,6 +21,6 @@ In the second row, runs with any share over 1.05 fell from 119 to 13: to 74 by t
 **Cost.** Of 500 honest islands near an overload, one newly fails. As the overload ends, two nodes whose buses are back at 0.967 no longer rise on an old board, so a third stays over its limit for 7 rounds too long.
 
 **The common cause.** The filter sheds in proportion to the excess, so it trails a voltage that the others lower by 0.003 to 0.009 a round, and liars choose when they do.
-[The ramp limit](../the-ramp-limit.md) slows that fall at its source. It mends all four cases, and about nine in ten of the drawn ones. That entry says what is left.
+[The ramp limit](../the-ramp-limit.md) slows that fall at its source. It mends all four cases, and about four in five of the drawn ones. That entry says what is left.
 
-**Tests.** The five of "a majority" in `tests/attacks/test_attack_sites.py` that are no misses, and `test_a_false_majority_that_turns_overloads_no_converter_that_it_has_filled`.
+**Tests.** The five of "a majority" in `tests/attacks/test_attack_sites.py`, and `test_a_false_majority_that_turns_overloads_no_converter_that_it_has_filled`.

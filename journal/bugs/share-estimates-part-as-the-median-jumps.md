@@ -13,4 +13,24 @@ broke `three-full-disks-on-a-thin-board` once more, and `three-driven-converters
 
 The reported share is now [eased](../range-by-the-links.md#the-campaign-and-easing-the-reported-share), which leaves the steering alone. That mends some of these runs.
 
+## Most of what is left is the report's clip
+
+I recorded what goes into each report in 86 marginal runs of the four fuzzers, and worked options out from those records.
+
+| the reported share | runs with estimates apart |
+|---|---|
+| as it is | 61 |
+| with no clip, which breaks `range` | 18 |
+| the best that any rule could do inside today's safe intervals | 21 |
+| eased half as fast; or that, and within 0.04 | 59; 50 |
+| with a node's own samples safe for 185 rounds, not 60 | 54 |
+| inside the survey's common ends, as the voltage is, kept for 60 rounds | 54 |
+| that, and eased half as fast | 47 |
+
+So the median's jump is under a third of it. In another third, two nodes' intervals do not meet, as a node that cannot move or only creeps has too few to vouch for the rest.
+In the others they meet, but the estimate has drifted out of one.
+
+The last two rows were built. On 177 marginal seeds, which included runs that passed, they mended 4 and 7, and newly broke 17 and 11. Neither is in.
+In the records, the common ends often cross, and differ between nodes by more than the estimates do.
+
 The expected failure is `test_stealth_beside_a_drifting_sensor_a_full_disk_and_a_crash`, on one seed of three.

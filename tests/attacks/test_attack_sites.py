@@ -77,6 +77,16 @@ def far_from_the_sun():
     return filling(buses, lines, double_ring("pbstxyz"), [(267, "p", 70)], full_at)
 
 
+def sunrise():
+    """The sun rises too smoothly to be a jump at the far converters."""
+    ratings = {"a": 20, "b": 50, "c": 30, "d": 30, "e": 70}
+    buses = {name: bus(kw, 0.75 * kw, droop=0.08) for name, kw in ratings.items()}
+    buses["p"] = bus(162, max_kw=0, mppt=True, droop=0.08)
+    sun = [(299 + step, "p", 10.4 * step) for step in range(1, 13)]
+    tables = filling(buses, chain("abcde", 0.01) | {"pa": 0.034}, double_ring("abcdep"), sun, {})
+    return tables | {"converters": {"lag_ms": 60}}
+
+
 def village():
     buses = {"g": bus(120, **FULL), "a": bus(50, 2.7, droop=0.04), "b": bus(30, droop=0.04)}
     buses |= {"c": bus(15, 3.6), "p": bus(60, max_kw=32, mppt=True)}
@@ -122,6 +132,7 @@ SITES = {
         FULL, -20, "current", 0.3, event(400, "load", "b", scale=4)),
     "a swell far from the free converters": far_from_the_sun(),
     "a swell after much small news": village(),
+    "a swell without a jump": sunrise(),
     "a false full disk, witnessed": malingering(
         "Xab", chain("XabX", 0.03), pairwise("XabX"), 0.005),
     "a false full disk, on a spur": malingering(

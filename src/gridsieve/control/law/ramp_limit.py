@@ -1,8 +1,8 @@
 """Messages alone make a converter shed load only as fast as the others' filters can follow.
 
 A filter trails a moving grid by that move over its converter's impedance, and liars choose when the
-grid moves. So haste needs a cause that the node has sensed itself: a jump of its voltage or share.
-Taking on load relieves the others, and need only be too slow to pass for such a jump.
+grid moves. So haste needs a cause that the node has sensed itself: a jump of its voltage or share,
+or a swell that quickly takes its load. Taking on load need only be too slow to pass for a jump.
 """
 
 from typing import Final, final
@@ -18,6 +18,8 @@ from gridsieve.control.params import (
     PULL_PER_ROUND,
     RANGE_WINDOW_ROUNDS,
     STRIDE_SHARE,
+    TIMELY_ROUNDS,
+    between,
     clip,
 )
 from gridsieve.control.site import Site
@@ -26,25 +28,31 @@ _TRAIL_SHARE: Final = 1.5 * MARGIN  # of a filter's two; the rest is for the amm
 _JUMP_VOLTAGE: Final = MARGIN
 _JUMP_SHARE: Final = 2.0 * STRIDE_SHARE
 _HASTE_ROUNDS: Final = RANGE_WINDOW_ROUNDS - FLOOD_ROUNDS  # it ends before the island is quiet
+_SWELL_ROUNDS: Final = 3 * TIMELY_ROUNDS  # longer than a bus may be outside its limits
 
 
 @final
 class RampLimit:
     def __init__(self, site: Site) -> None:
         grid = self._grid = site.grid
-        self._gains = site.make.gains
+        self._gains, self._droop = site.make.gains, site.make.droop
         impedance = min([grid.impedances[node] for node in range(grid.converters)])
         self._shedding = _TRAIL_SHARE * impedance
         self._taking = min(_JUMP_VOLTAGE, _JUMP_SHARE * grid.impedances[site.index]) / 2.0
         self._voltage = self._share = 0.0  # so a start counts as a jump
-        self._jumped_at: i64 = NEVER
+        self._relief = 0.0  # the share that a rising grid has lately taken off it
+        self._free_until: i64 = NEVER
 
     def applies(self, round: i64, voltage: float, share: float) -> bool:
-        """Take this round's sample."""
-        if abs(voltage - self._voltage) > _JUMP_VOLTAGE or abs(share - self._share) > _JUMP_SHARE:
-            self._jumped_at = round
+        """Take this round's sample. Liars can cause a relief, so that frees it only briefly."""
+        rise, fall = voltage - self._voltage, self._share - share
         self._voltage, self._share = voltage, share
-        return round - self._jumped_at >= _HASTE_ROUNDS
+        self._relief += between(rise / self._droop, 0.0, fall) - self._relief / TIMELY_ROUNDS
+        if abs(rise) > _JUMP_VOLTAGE or abs(fall) > _JUMP_SHARE:
+            self._free_until = round + _HASTE_ROUNDS
+        elif abs(self._relief) > STRIDE_SHARE and self._relief * share > 0.0:
+            self._free_until = max(self._free_until, round + _SWELL_ROUNDS)
+        return round >= self._free_until
 
     def slow(self, message: Message) -> None:
         """Leave the share's error only the room that gives such a move, which neighbors redo."""
