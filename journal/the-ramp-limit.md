@@ -37,7 +37,7 @@ The test is "a swell without a jump" in `tests/attacks/test_attack_sites.py`.
 
 ## On fresh seeds
 
-This is the final rule, with the haste in a sag and the lift in doubt.
+This is the final rule, with the haste in a sag. The build also had the lift in doubt, which was undone, and lacked the allowance for mixed droops.
 
 | sites | failed before | mended | newly broken | unsafe with a cause before | mended | new |
 |---|---|---|---|---|---|---|
@@ -45,8 +45,9 @@ This is the final rule, with the haste in a sag and the lift in doubt.
 | 400 with a ramp of sun or load | 0 | 0 | 0 | 99 | 0 | 1 |
 | 150 with a far swell | 0 | 0 | 0 | 56 | 29 | 0 |
 | 150 near an overload | 4 | 1 | 0 | 95 | 0 | 0 |
+| 2,800 of the four fuzzers, from 52,000,000 | 33 | 1 | 4 | 274 | 2 | 2 |
 
-The newly broken among these were not traced.
+So the fuzzer gains nothing, and may lose a little. Wide seed 52100019, which was unsafe anyway, fails by the haste in a sag. The other new failures were not traced.
 
 ## What is left
 

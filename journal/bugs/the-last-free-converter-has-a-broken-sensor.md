@@ -12,7 +12,7 @@ In most of the other 25, the broken sensor shows no room, as a dead voltmeter do
 A model that tested this let the load fall again, which those sites never did. A drifting ammeter then showed room only upward, and every bus stayed at 1.053 to the end. So it did if the node was cut off.
 On 250 such sites, 37 had a promise mended and 29 had one newly broken. An unsafe grid is worse than a mean of 0.982, so it was taken out.
 
-**Fix.** The lift is back, with two rules that need no sensor. The node keeps the sum of its lifts, and gives that back as soon as its board or any one neighbor shows the opposite error.
+**Tried again, and undone** (the code is in d16ecedc). The lift came back, with two rules that need no sensor. The node keeps the sum of its lifts, and gives that back as soon as its board or any one neighbor shows the opposite error.
 And it lifts only to a setpoint a margin inside the voltage limits, which is safe even with no load.
 
 | drawn sites, 100 of each | failed before | mended | newly broken | unsafe with a cause, before and after |
@@ -23,6 +23,11 @@ And it lifts only to a setpoint a margin inside the voltage limits, which is saf
 
 None became unsafe. In both new failures the node is cut off after its lift, and then the load falls. It must hold, and the mean stays at 1.015 or 1.029.
 
-**Open** where the broken sensor shows no room.
+A model that tested this found two new ways to an unsafe grid:
 
-**Tests.** "night, a dead ammeter" and `test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again` in `tests/attacks/test_attack_sites.py`. "night, a dead voltmeter" is expected to fail.
+- The lift minded only its own bus. It drove a far bus with PV to 1.059 for good.
+- Its dead band left an error, on which the neighbors at their limit wound up. Once mended, the node crept toward their false share for 130 rounds, and a bus reached 1.062. The old law has the same climb, but from a lower start.
+
+**Open.** A next attempt must heed the far ends of the lines, and first mend that climb.
+
+**Tests.** "night, a dead ammeter" and "night, a dead voltmeter" in `tests/attacks/test_attack_sites.py` are expected to fail. `test_a_dead_sensor_at_night_leaves_only_the_mean_off` holds them to that one failure.

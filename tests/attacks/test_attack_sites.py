@@ -167,7 +167,8 @@ SITES = {
 }
 # fmt: on
 MISSES = {
-    "night, a dead voltmeter": "it shows the only free converter as full",
+    "night, a dead ammeter": "nobody moves the voltage",
+    "night, a dead voltmeter": "nobody moves the voltage",
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
@@ -190,25 +191,8 @@ def test_every_promise_holds(name, request):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_a_dead_voltmeter_at_night_leaves_only_the_mean_off(seed):
-    trial = attempt(gridsieve.build(SITES["night, a dead voltmeter"], seed=seed))
+@pytest.mark.parametrize("sensor", ["ammeter", "voltmeter"])
+def test_a_dead_sensor_at_night_leaves_only_the_mean_off(sensor, seed):
+    trial = attempt(gridsieve.build(SITES[f"night, a dead {sensor}"], seed=seed))
     assert [each.kind for each in trial.failures] == ["agreement: mean voltage off"]
     assert trial.promises["safe"] == "held"
-
-
-DEAD, DRIFT = {"fault": "dead"}, {"fault": "drift", "size": -0.006}
-
-
-@pytest.mark.parametrize(("fault", "is_cut"), [(DEAD, False), (DRIFT, False), (DEAD, True)])
-def test_a_lift_in_doubt_does_no_harm_when_the_load_falls_again(fault, is_cut, tmp_path):
-    buses = {"g": bus(100, droop=0.08)} | dict.fromkeys("abc", bus(10, 7, **FULL, **EMPTY))
-    events = [event(250, "sensor", "g", sensor="current", **fault)]
-    events += [event(300 + 30 * step, "load", "abc", scale=1 + step / 2) for step in range(1, 6)]
-    events.append(event(620, "load", "abc", scale=0.2 if is_cut else 1))
-    if is_cut:
-        events.append(event(560, "cut", "g"))
-    tables = site(buses, chain("gabc", 0.01), combinations("gabc", 2), 900, *events)
-    case = gridsieve.build(tables)
-    assert scratch_verdict(case, str(tmp_path)).promises["safe"] == "held"
-    voltages, _, _ = logged_grid(case, str(tmp_path))
-    assert is_cut or voltages[-1].mean() == pytest.approx(1, abs=0.01)

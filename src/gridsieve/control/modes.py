@@ -20,7 +20,6 @@ HOLD: Final = Mode("degraded", True)
 FALL_BACK: Final = Mode("ok", True)  # now, as any later hold would jolt the island
 OVERDUE: Final = Mode("ok", False)
 WAIT: Final = Mode("ok", False)
-IN_DOUBT: Final = Mode("ok", False)  # its sample is unsound
 STEER: Final = Mode("ok", False)
 
 
@@ -31,8 +30,7 @@ def mode_of(
     returning: bool,  # it has used no neighbor since it joined, and should not fall back yet
     disk_failed: bool,  # it answered in this life, and has now failed for too long
     disk_overdue: bool,
-    sample_fit: bool,  # new, timely, no lone leap, and from after the last setpoint was taken
-    sample_sound: bool,
+    sample_fit: bool,  # new, timely, sound, and taken after the converter had the last setpoint
 ) -> Mode:
     if not caught_up:
         return JOINING
@@ -44,4 +42,4 @@ def mode_of(
         return OVERDUE
     if not sample_fit:
         return WAIT
-    return STEER if sample_sound else IN_DOUBT
+    return STEER
