@@ -33,7 +33,8 @@ A program, or a policy with its own `steer`, gets no limit, as that room cancels
 
 My own draw of honest sites then showed harm. Sun that rises over 3 to 50 rounds is no jump at the far converters, so they shed slowly. One swell lasted 24 rounds, where it had lasted 7.
 So a node also adds up the share that a rising voltage takes off it. Liars can cause that too. If it freed the node for 150 rounds, 52 of 210 attacked islands failed; for 30 rounds, 17; without it, 8.
-The test is "a swell without a jump" in `tests/attacks/test_attack_sites.py`.
+A model that tested the limit found that mixed droops still failed: loads that fell over 60 rounds overloaded a stiff converter. So that share is now the stiffest converter's.
+The tests are "a swell without a jump" and "a swell beside a stiff converter" in `tests/attacks/test_attack_sites.py`.
 
 ## On fresh seeds
 

@@ -87,6 +87,13 @@ def sunrise():
     return tables | {"converters": {"lag_ms": 60}}
 
 
+def evening():
+    """The loads fade away beside a small converter that is far stiffer than the rest."""
+    buses = {"g": bus(10, droop=0.01)} | dict.fromkeys("abc", bus(50, 40, droop=0.08))
+    fading = [event(299 + step, "load", "abc", scale=1 - step / 60) for step in range(1, 61)]
+    return site(buses, chain("gabc", 0.02), combinations("gabc", 2), 600, *fading)
+
+
 def village():
     buses = {"g": bus(120, **FULL), "a": bus(50, 2.7, droop=0.04), "b": bus(30, droop=0.04)}
     buses |= {"c": bus(15, 3.6), "p": bus(60, max_kw=32, mppt=True)}
@@ -133,6 +140,7 @@ SITES = {
     "a swell far from the free converters": far_from_the_sun(),
     "a swell after much small news": village(),
     "a swell without a jump": sunrise(),
+    "a swell beside a stiff converter": evening(),
     "a false full disk, witnessed": malingering(
         "Xab", chain("XabX", 0.03), pairwise("XabX"), 0.005),
     "a false full disk, on a spur": malingering(

@@ -40,17 +40,17 @@ class RampLimit:
         self._shedding = _TRAIL_SHARE * impedance
         self._taking = min(_JUMP_VOLTAGE, _JUMP_SHARE * grid.impedances[site.index]) / 2.0
         self._voltage = self._share = 0.0  # so a start counts as a jump
-        self._relief = 0.0  # the share that a rising grid has lately taken off it
+        self._relief = 0.0  # by how much the grid has lately risen against its setpoint
         self._free_until: i64 = NEVER
 
     def applies(self, round: i64, voltage: float, share: float) -> bool:
         """Take this round's sample. Liars can cause a relief, so that frees it only briefly."""
         rise, fall = voltage - self._voltage, self._share - share
         self._voltage, self._share = voltage, share
-        self._relief += between(rise / self._droop, 0.0, fall) - self._relief / TIMELY_ROUNDS
+        self._relief += between(rise, 0.0, self._droop * fall) - self._relief / TIMELY_ROUNDS
         if abs(rise) > _JUMP_VOLTAGE or abs(fall) > _JUMP_SHARE:
             self._free_until = round + _HASTE_ROUNDS
-        elif abs(self._relief) > STRIDE_SHARE and self._relief * share > 0.0:
+        elif abs(self._relief) > STRIDE_SHARE * self._grid.droop and self._relief * share > 0.0:
             self._free_until = max(self._free_until, round + _SWELL_ROUNDS)
         return round >= self._free_until
 
