@@ -7,7 +7,6 @@ from test_attack_protocol import hijack
 
 import gridsieve
 from gridsieve.tools.fuzz.trial import attempt
-from gridsieve.tools.scratch import logged_grid, scratch_verdict
 
 FULL, EMPTY = {"min_kw": 0}, {"max_kw": 0}  # as a battery's limits then are
 
@@ -160,6 +159,9 @@ SITES = {
     "a majority leaves a doubter behind": gang(
         "a70 X70 b20 Y30 Z50", 0.8, 0.02, "baXYZ", 330,
         hijack("XYZ", 20, "byzantine", period=230, **TURN)),
+    "a majority keeps causing jumps": gang(
+        "Y50 c50 W20 a70 Z70 b50 V30 X100", 0.7, 0.04, "abcVWXYZ", 300,
+        flipping("VWXYZ", 90, puppets=True, voltage=0.04, share=100)),
     "a minority swings the mean": gang(
         "a20 b50 W30 X50 Y30 Z70 c70 d50 e50", 0.5, 0.02, RING, 400,
         flipping("WXYZ", 100, late=60, voltage=0.06)),
@@ -180,6 +182,7 @@ MISSES = {
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
+    "a majority keeps causing jumps": "each one lifts the ramp limit until the next",
     "a minority swings the mean": "no healthy node witnesses the voltages that flip",
     "a minority's actuators ramp": "they are a load that never rests, and the board is old",
     "a minority tilts the voltages": "the offsets are old while the tilt grows",
