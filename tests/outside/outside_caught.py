@@ -234,7 +234,7 @@ def caught(isle: Island) -> Iterator[str]:
     proven = np.zeros(isle.ran.shape, bool)  # it has done more than give false readings
     for event in isle.of("hijack", "reinstate"):
         if event["do"] == "reinstate":
-            proven[event["round"] :, event["i"]] = False
+            proven[event["round"] :, event["i"]] &= not isle.cleans(event)
             continue
         options = set(event["spec"].get("options", {}))
         harmless = event["kind"] == "drive" or (event["kind"] == "spoof" and options <= {"flip"})

@@ -101,7 +101,11 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
         stop, renewed = (
             min([isle.rounds, *(at for at in rounds if at and at > start)]) - start
             for rounds in (
-                [row["round"] for row in isle.of("reinstate") if row["i"] == j],
+                [
+                    row["round"]
+                    for row in isle.of("reinstate")
+                    if row["i"] == j and isle.cleans(row)
+                ],
                 [row["first_lie"] for row in isle.of("hijack") if row["i"] == j],
             )
         )
@@ -126,7 +130,7 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
             figures["incidents"] += [(isle.buses[k], what, a) for a, _ in spans(out[:, k])]
     calm = agreement_binds(isle) & (isle.grid.stir <= 0.01) & isle.running.any(axis=1)
     figures["rounds"].append(
-        [isle.rounds, calm.sum(), isle.unsure_rounds, isle.assumed_for_range.sum()]
+        [isle.folder.rounds, calm.sum(), isle.unsure_rounds, isle.assumed_for_range.sum()]
     )
     late_ms = isle.column["late_ms"]
     run = isle.folder.run

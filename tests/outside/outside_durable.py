@@ -76,6 +76,8 @@ def lives(isle: Island, i: int) -> Iterator[str]:
         elif k not in wiped and "measured" not in disks[k]:
             began = isle.column["committed"][back, i], isle.column["setpoint"][back, i]
             followed = isle.column["followed"][back - 1 : back + 1, i]
+            if np.isnan(followed).any():  # a timely sample may be from before the plant's rows end
+                followed = isle.column["followed"][max(back - 10, 0) : back + 1, i]
             waits = np.isnan(began[1]) and not isle.running[back, i]  # for its plant's first sample
             known = waits or began[1] == began[0] or (abs(followed - began[1]) <= STEP / 2).any()
             if not (on_disk(isle, i, last, began[0]) and known):

@@ -199,6 +199,11 @@ class Island:
     def of(self, *kinds: str) -> list[dict]:
         return [event for event in self.events if event["do"] in kinds]
 
+    def cleans(self, order: dict) -> bool:
+        """A reinstatement that comes late does not undo a hijack that began after it was due."""
+        hijacks = (one["round"] for one in self.of("hijack") if one["i"] == order["i"])
+        return not any(order["spec"]["at"] <= start < order["round"] for start in hijacks)
+
     def neighbors(self, i: int) -> list[int]:
         return np.flatnonzero(self.linked[i]).tolist()
 
@@ -215,7 +220,7 @@ class Island:
             do, start, end, i = event["do"], event["round"], event["until"], event["i"]
             if do not in ("load", "limit"):
                 self.edges |= {start, end}
-            if do in ("hijack", "reinstate"):
+            if do == "hijack" or (do == "reinstate" and self.cleans(event)):
                 self.honest[start:, i] = do == "reinstate"
             elif do == "sensor":
                 self.breaks[start:end, i] += 1
