@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Open, wholly or in part
 
+- [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
 - [With dynamics, a converter at a limit steered by a broken sensor](a-converter-at-a-limit-steered-by-a-broken-sensor.md)
 - [A crash, a pause, a host's failure or the end hid a live policy's hang](a-crash-hides-a-hung-policy.md)
@@ -19,14 +20,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
+- [A healthy meter called itself `faulty` 230 rounds after a liar hid a passing move](a-meters-blame-outlived-its-move.md)
 - [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
 - [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
-- [The fresh start of a user's plant breaks `safe`](a-plants-fresh-start-breaks-safe.md)
-- [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
-- [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
+- [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
 - [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
+- [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
 - [Near an overload, a sag lasts while a large converter is missing](a-sag-lasts-while-a-large-converter-is-missing.md)
 - [A sag outlasts its overload](a-sag-outlasts-its-overload.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
@@ -34,7 +35,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
-- [A sweep lost a plug-in's random seed](a-sweep-lost-a-plug-ins-random-seed.md)
+- [A sweep does not watch data that a plug-in opens by itself](a-sweep-did-not-watch-data-that-a-plug-in-opens.md)
 - [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
@@ -44,6 +45,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
 - [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
+- [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
+- [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
 - [A plug-in's old log barred a rejoin](an-old-log-barred-a-rejoin.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
@@ -51,17 +54,20 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
 - [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
 - [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
+- [Each live controller ran a top level that had only opened data](each-controller-ran-a-top-level-that-only-read-data.md)
+- [Two hosts can each confirm an event, and the two conflict](events-of-two-hosts-can-conflict.md)
 - [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
-- [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
-- [`gather` sealed an altered store as sound if the manifest was damaged too](gather-sealed-an-altered-store-beside-a-damaged-manifest.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
+- [In strict time, one slow node among many passed for real time](one-slow-node-passed-for-real-time.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
+- [A run could lose a host's whole log, and still hold](rows-die-with-a-host-and-the-run-holds.md)
 - [Safe ends outlast the repair of a broken majority](safe-ends-outlast-a-repair.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
-- [The example program isolates a node whose sensor is mended](the-example-program-isolates-a-mended-node.md)
+- [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
+- [Some of a plug-in's modules and data were not compared](some-modules-and-data-were-not-compared.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
@@ -73,14 +79,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
 - [A battery excused the controller that cycled it](a-battery-excused-the-controller-that-cycled-it.md)
+- [A blocked port of a plant advised a larger `--slowdown`](a-blocked-plant-port-advised-a-slowdown.md)
 - [A gate's upper bound on `violations` or `excused` could not fail](a-bound-on-a-short-list-could-not-fail.md)
 - [A sweep called a brief attack undetected, though every neighbor isolated it](a-brief-attack-was-undetected-though-isolated.md)
-- [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A budget thinned rows that no judge had seen, and a broken run was held](a-budget-thinned-rows-that-no-judge-had-seen.md)
 - [A host with a budget could not rejoin on its own disk](a-budgeted-host-could-not-rejoin-on-its-own-disk.md)
 - [A run with a budget could not be gathered into a new folder](a-budgeted-run-could-not-be-gathered-elsewhere.md)
 - [A fast burst hid a fault of a slow log](a-burst-hid-a-fault-of-a-slow-log.md)
+- [A burst of lies that never arrived started the clock of `isolation_rounds`](a-burst-that-never-arrived-started-the-clock.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
+- [A bus's heading could not end in its unit, and "thousands of kW" were kW](a-buss-heading-could-not-end-in-its-unit.md)
 - [A cache under `@classmethod` missed a live run](a-cache-under-classmethod-missed-a-live-run.md)
 - [Settings behind `functools.lru_cache` never reached a live run](a-cached-functions-results-missed-a-live-run.md)
 - [A cached loader was skipped in a live run if another method had its name](a-cached-loader-with-a-common-name.md)
@@ -88,6 +96,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
 - [The running judge timed an isolation that `verify` did not](a-chunks-history-forgot-a-restarted-nodes-marks.md)
 - [After `%cd`, a class that used the user's own module could not run live](a-class-lost-its-module-after-chdir.md)
+- [A coarse line register hid a load's step on a rig](a-coarse-line-register-hid-a-rigs-load-step.md)
+- [A coarse line register let unequal shares pass](a-coarse-line-register-let-unequal-shares-pass.md)
 - [From Python, a folder with a colon in its name was damaged](a-colon-in-a-folders-name-was-damage.md)
 - [A crash hid the CPU of a program below a script](a-crash-hid-a-wrapped-programs-cpu.md)
 - [A crash or a pause hid a live program's hang](a-crash-hides-a-hung-program.md)
@@ -102,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A Dask worker that lacked a file named in an option gave `held`](a-dask-worker-without-a-data-file-gave-held.md)
 - [A data sheet's unit counted only in brackets](a-data-sheets-unit-needed-brackets.md)
 - [Without noise, a spoofer that quoted nobody was isolated as a replayer](a-deaf-spoofer-was-taken-for-a-replayer.md)
+- [A detector in Python never heard of others' isolations](a-detector-never-heard-of-others-isolations.md)
 - [`--disk-budget` turned a broken `caught` into status 0](a-disk-budget-turned-a-broken-caught-into-a-pass.md)
 - [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
 - [A dropped ssh connection ended the start, and Slurm's lists and ssh's aliases were refused](a-dropped-ssh-connection-ended-the-start.md)
@@ -109,6 +120,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A failed FMU never said why](a-failed-fmu-never-said-why.md)
 - [If the log's writer failed other than by its disk, a sync never returned](a-failed-log-writer-left-syncs-waiting.md)
 - [An attack that only falsified the sample had told no lie](a-false-sample-was-no-lie.md)
+- [A far converter's droop passed for a false voltage](a-far-converters-droop-broke-ohms-law.md)
 - [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A plug-in's file ran the caller's module in a virtual run, and that module's file in a live one](a-files-helper-differed-between-the-engines.md)
 - [A first mark ended the duty to leave a liar out](a-first-mark-ended-the-duty-on-a-liar.md)
@@ -119,12 +131,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A folder of format 1 hid a lost file](a-folder-of-format-1-hid-a-lost-file.md)
 - [No run was possible where folders cannot be synced](a-folder-that-cannot-be-synced-was-refused.md)
 - [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
+- [A forged checkpoint could alter the judge's own classes](a-forged-checkpoint-could-alter-the-judge.md)
 - [A detector could trust a forger in every other round](a-forger-could-be-trusted-every-other-round.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
 - [A forgery that worked was never due](a-forgery-that-worked-was-never-due.md)
 - [A forked child that exited removed its parent's unnamed runs](a-forked-child-removed-its-parents-runs.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
 - [A gap passed for a program's trust in a broken sensor](a-gap-passed-for-a-programs-trust.md)
+- [A gate failed on an energy of 0](a-gate-failed-on-an-energy-of-0.md)
 - [A gate on lateness passed on the virtual engine](a-gate-on-lateness-passed-without-a-clock.md)
 - [A gate passed though its crash never lost the disk](a-gate-passed-though-a-crash-never-lost-its-disk.md)
 - [A gate passed although its rig was gone from before its last event to the end](a-gate-passed-though-its-rig-was-gone.md)
@@ -140,6 +154,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An injected hijack that ran was said never to have begun](a-hijack-that-ran-was-called-unbegun.md)
 - [A hole in a log in which no round passed hid the rest of the run](a-hole-in-which-no-round-passed-gave-held.md)
 - [A host at another's old address answered for it](a-host-answered-for-another-at-its-old-address.md)
+- [A host rejoined without a confirmed event that it could have had](a-host-rejoined-before-it-had-heard-of-an-event.md)
 - [A host that failed while a node restarted on a slow disk left the run inconclusive](a-host-that-failed-during-a-slow-restart-left-the-run-inconclusive.md)
 - [A host that gave up announced an isolation that no verdict had](a-host-that-gave-up-announced-what-no-verdict-had.md)
 - [A killed open-ended run gave 0 if a host had once left it](a-host-that-left-passed-for-a-stop.md)
@@ -179,15 +194,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A man in the middle did not count as an attack](a-man-in-the-middle-was-no-attack.md)
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
+- [For 60 rounds after its sensor was mended, a node could report anything](a-mended-node-was-not-judged-at-all.md)
 - [A healthy meter blamed itself as its island collapsed beside a liar](a-meter-blames-itself-in-a-collapse.md)
-- [A healthy meter called itself `faulty` 230 rounds after a liar hid a passing move](a-meters-blame-outlived-its-move.md)
 - [A node had a row in the middle of a pause](a-node-runs-a-round-inside-a-late-pause.md)
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
+- [A page took its islands' records by number](a-page-took-its-islands-by-number.md)
 - [A part that ssh started read a plug-in's data in the home folder](a-part-under-ssh-read-data-in-the-home-folder.md)
 - [A pause while a node opened its store was called slow code, and a hang](a-pause-made-time-wait-for-a-store-to-open.md)
+- [A broken sensor was `trusted` after a long pause](a-pause-outlasted-a-doubt.md)
 - [A healthy meter that woke from a pause called itself `faulty` at once](a-paused-meter-blamed-itself-on-waking.md)
 - [A plant that changed its folder lost the run](a-plant-that-changed-its-folder-lost-the-run.md)
+- [The fresh start of a user's plant broke `safe`](a-plants-fresh-start-breaks-safe.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
 - [A plug-in's file could not be loaded by a process with 1,024 open files](a-plug-in-with-many-open-files.md)
 - [A plug-in's lock hung a live start](a-plug-ins-lock-hung-a-live-start.md)
@@ -196,32 +214,39 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [A profile that was added after `expand` erased a bus's generation](a-profile-erased-an-expanded-buss-generation.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
+- [A gate passed although its profile's peak fell into a host's outage](a-profiles-peak-fell-into-an-outage.md)
+- [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
 - [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
 - [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)
 - [A program on Dask ran in the worker's folder](a-program-on-dask-ran-in-another-folder.md)
 - [A program that closed its output had no time to exit](a-program-that-closed-its-output-had-no-time-to-exit.md)
 - [A screening program was judged by news that it never got](a-program-was-judged-by-news-that-it-never-got.md)
+- [A screening program was judged on lies that its node kept from it](a-program-was-judged-on-lies-that-its-node-withheld.md)
 - [A program lost its buffered log and coverage data at a run's end](a-program-was-killed-outright-at-a-runs-end.md)
 - [A program's wrong answer passed if its node had ended](a-programs-last-wrong-answer-passed.md)
 - [A program's old marks were used again in its name](a-programs-old-marks-were-used-again.md)
 - [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
 - [A rectifier and a battery at one bus became one battery](a-rectifier-became-part-of-a-battery.md)
 - [A run that was refused had moved a live part, and blocked its folder for good](a-refused-run-moved-a-live-part.md)
+- [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [An injected reinstatement was put off to the end of a duty cycle, and `stop` with it](a-reinstatement-fled-before-the-bursts.md)
 - [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
 - [A host that rejoined just past the end never ended](a-rejoin-just-past-the-end-hung-both-hosts.md)
 - [A host that rejoined skipped its islands' attack](a-rejoin-skipped-the-attack.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A relay that its own load opened again broke `agreement`](a-relays-own-load-was-blamed-on-the-controllers.md)
-- [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A sensor that was mended during a long transient left its node `faulty` for good](a-repair-in-a-transient-left-a-node-faulty.md)
 - [A sensor that was mended out of reach broke `stale`](a-repair-out-of-reach-broke-stale.md)
 - [A replaced host 0 that woke up displaced an event that all hosts had obeyed](a-replaced-host-0-displaced-a-confirmed-event.md)
 - [One run got `held` and `broken`, as a replaced host voted twice](a-replaced-host-voted-twice.md)
+- [A replacement and its old machine both voted](a-replacement-and-its-old-machine-both-voted.md)
 - [A replacement under the old name, but at a new address, was never heard](a-replacement-at-a-new-address-is-never-heard.md)
 - [A replay of a liar's first message after a restart was isolated by nobody](a-replay-that-quotes-nobody-got-away.md)
+- [A restart lost the isolations that a host had not yet passed on](a-restart-lost-isolations-that-were-held-back.md)
 - [A restart passed for trust in a mended node](a-restart-passed-for-trust.md)
+- [A restart ran code that was edited meanwhile](a-restart-ran-code-that-was-edited-meanwhile.md)
 - [A restart was dated after the node's first rows, and a sound run was `broken`](a-restart-was-dated-after-its-first-rows.md)
+- [A restart went on without rounds that were backed up, and the run was `held`](a-restart-went-on-without-rounds-that-were-backed-up.md)
 - [A restart whose log was lost made sound stores `broken`](a-restart-with-no-log-made-sound-stores-broken.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
 - [A resumed sweep mixed the runs of two FMUs](a-resumed-sweep-mixed-two-fmus.md)
@@ -240,6 +265,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that was mended during a long pause woke up `faulty`](a-self-doubt-outlasts-a-pause.md)
 - [A skip of a few rounds on a slow disk gave a false `broken` for `durable`](a-short-skip-on-a-slow-disk-is-called-broken.md)
 - [Without noise, a spoof of one round was isolated as a replay](a-short-spoof-was-taken-for-a-replay.md)
+- [A short stop made a sound disk a `slow_sync`](a-short-stop-made-a-sound-disk-slow.md)
 - [A shortened gate passed without its later bursts](a-shortened-gate-passed-without-its-bursts.md)
 - [A shortened run lost a bus's negative `load_a`](a-shortened-run-lost-a-current-source.md)
 - [A shortened scenario meant another grid when it was read again](a-shortened-scenario-scaled-its-pv.md)
@@ -248,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One skipped round began the judge's count for `hold` and `stale` anew](a-skipped-round-restarted-the-clock-of-hold.md)
 - [A slow converter that restarted on a false sample stayed `faulty` long after its repair](a-slow-converter-stayed-faulty-after-a-restart-and-a-repair.md)
 - [On robust links, a healthy minority along a slow path leaned out of `range`](a-slow-healthy-minority-leaned-out-of-range.md)
+- [Delay or random loss at one port was laid to the controllers](a-slow-or-lossy-port-was-not-measured.md)
 - [A slow policy hid behind its own full socket](a-slow-policy-hid-behind-its-full-socket.md)
 - [A policy gained `held` by restarting slowly](a-slow-restart-gained-held.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)
@@ -257,6 +284,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
 - [A replacement with a small disk was admitted, and ended the run on every host](a-small-disk-rejoined-and-ended-the-run.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
+- [A small lie made a fall of the whole island a meter's own](a-small-lie-made-a-shared-fall-a-meters-own.md)
 - [A small table, a device or a pipe took all memory or time](a-small-table-took-all-memory.md)
 - [A long spike proved no silence](a-spike-proved-no-silence.md)
 - [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
@@ -266,17 +294,20 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A gate on settling passed firmware that never steered](a-step-that-never-settled-passed-a-gate.md)
 - [A stop in the round of an injection made other hosts count as lost](a-stop-beside-an-event-made-hosts-lost.md)
 - [A stop excused a frozen plant, and a run was held for events that never ran](a-stop-excused-a-frozen-plant.md)
+- [A stop just after a rejoin ended the run sooner than it said](a-stop-just-after-a-rejoin-ended-sooner-than-it-said.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
 - [A stop took back rounds that had run, and a broken run was `held`](a-stop-took-back-rounds-that-had-run.md)
 - [A crash or a pause could take the round before it](a-stop-took-the-round-before-it.md)
 - [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
 - [A restart's process that was stopped beforehand halted time](a-stopped-spare-halted-time.md)
+- [The end of a stopped cell was guessed, and feeds told of rounds that did not count](a-stops-end-was-guessed-from-the-wall-clock.md)
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
 - [`export` of a stranger's sweep wrote and read outside its folder](a-strangers-sweep-wrote-outside-its-folder.md)
 - [A study's volts and kWh were not what the manual defines](a-studys-figures-were-not-as-defined.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep gave up after 2 minutes without a Dask worker](a-sweep-gave-up-on-queued-workers.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
+- [A sweep lost a plug-in's random seed](a-sweep-lost-a-plug-ins-random-seed.md)
 - [A sweep mixed two versions of a module in a far folder](a-sweep-missed-a-module-in-a-far-folder.md)
 - [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep needed `flock`, and any pool of workers needed `/dev/shm`](a-sweep-needed-locks-and-dev-shm.md)
@@ -295,20 +326,25 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
 - [`Meter 2 kW (avg)` was read as multiples of the load](a-unit-after-a-meters-number-passed-unseen.md)
 - [`run --hosts` and `gather` took a user's folder for a run's, and deleted or overwrote files](a-users-folder-is-taken-for-a-run.md)
+- [After its host's restart, a user's plant resumed up to 0.1 s before its last row](a-users-plant-resumed-before-its-last-row.md)
 - [In a live run, a view no longer followed an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
 - [A wait counted twice in the wall time to an isolation](a-wait-counted-twice-in-the-time-to-isolation.md)
 - [A few absurd numbers ended in a traceback, or in a run that stood still](absurd-numbers-ended-in-tracebacks.md)
 - [`agreement` broke although no round was judged](agreement-broke-in-no-judged-round.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [An isolation was announced, and then lost with its host](an-announced-isolation-was-lost-with-its-host.md)
+- [An attack that commanded NaN counted as tested](an-attack-that-commanded-nan-counted-as-tested.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
+- [An emptied store of format 1 broke `durable`](an-emptied-store-of-format-1-broke-durable.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
+- [An event that came too late everywhere was still listed](an-event-that-came-too-late-was-still-listed.md)
 - [An event whose sync outlasted the run was in `scenario.toml`](an-event-whose-sync-outlasted-the-run-was-listed.md)
 - [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
 - [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
 - [One island's FMU ran another island's model](an-fmu-ran-another-islands-model.md)
+- [An FMU that aborted lost its last message](an-fmu-that-aborted-lost-its-message.md)
 - [An FMU was given values that it cannot take](an-fmu-was-given-values-that-it-cannot-take.md)
 - [An FMU was never terminated, and was called after a fatal status](an-fmu-was-never-terminated.md)
 - [An FMU was refused for units that it did not list](an-fmu-was-refused-for-units-that-it-did-not-list.md)
@@ -318,10 +354,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An injected delay left the running judge's spikes out of date](an-injected-delay-left-the-spikes-stale.md)
 - [An injected `load` event switched off a bus's generation profile](an-injected-load-erased-generation.md)
 - [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
-- [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
 - [A `load` event for a whole island scaled `generation_kw`](an-islands-load-event-scaled-generation.md)
-- [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
+- [A core that is offline shifted the others](an-offline-core-shifted-the-others.md)
 - [An open-ended run "stopped after 689 of 4001 rounds"](an-open-ended-run-cited-a-length.md)
+- [`inject` named a last round of an open-ended run](an-open-ended-run-named-a-last-round.md)
+- ["Cause: overload" was given for an overvoltage at 4% load](an-overload-was-blamed-for-a-swell.md)
 - [A sweep's `overload_a` could miss the greatest overload](an-overload-was-read-from-a-cut-list.md)
 - [A replacement was not followed if its name was an ssh alias](an-ssh-alias-was-looked-up-only-once.md)
 - [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
@@ -433,6 +470,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` left out thinned rounds in silence](export-left-out-thinned-rounds-in-silence.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
+- [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [`--fail-fast` never ended the run of the survivor of two hosts](fail-fast-waited-for-a-backup.md)
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
 - [An honest site with PV on long lines did not share its load](far-bus-parts-the-shares.md)
@@ -452,6 +490,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A gate passed a run that ended before its test](gate-passes-a-run-that-ended-before-its-attack.md)
 - [A `gather` before a rejoin hid an outdated disk, and the run was called `broken`](gather-before-a-rejoin-hides-an-old-disk.md)
 - [`gather` believed a damaged manifest, and sealed an intact store as altered](gather-blames-a-store-for-a-damaged-manifest.md)
+- [`gather --hosts --island` emptied other islands' tables if the manifest was lost](gather-by-hosts-emptied-tables-without-a-manifest.md)
 - [After a kill, `durable` was called broken for isolations that had only been reinstated](gather-calls-reinstated-isolation-lost.md)
 - [`gather NEW DIR` ended in a traceback while the run in `DIR` thinned its logs](gather-crashed-on-logs-that-were-being-thinned.md)
 - [`gather` cut a judged run back to a `stop` that had failed, and deleted its log](gather-cuts-a-judged-run-at-a-failed-stop.md)
@@ -469,6 +508,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`gather NEW PART...` refused the hosts' own `--out` folders](gather-into-a-new-folder-is-refused.md)
 - [With a damaged manifest, `gather --island` deleted the other islands' tables](gather-island-deleted-tables-after-damage-to-the-manifest.md)
 - [`gather --island` turned the `held` of a thinned run into inconclusive](gather-island-made-a-thinned-run-inconclusive.md)
+- [`gather --island` repeated the verdict of an older release](gather-island-repeated-an-older-releases-verdict.md)
 - [`gather` found no run whose only part had been set aside](gather-misses-a-lone-earlier-folder.md)
 - [`gather` silently never added the log of a host that had left in good order and rejoined](gather-never-adds-a-rejoined-hosts-log.md)
 - [`gather --no-tables` and `--island` repeated `held` though a late host's log was broken](gather-no-tables-ignored-a-late-hosts-log.md)
@@ -478,6 +518,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`gather` refused a host's folder that held a later run's part beside the wanted one](gather-refuses-a-part-that-a-later-run-has-used.md)
 - [After a `gather` and a rejoin, a store with one torn page was replaced by its old copy](gather-rolls-back-a-torn-store-after-a-rejoin.md)
 - [`gather` said that whole logs lacked segments, for a stored run with a rejoin](gather-says-that-whole-logs-lack-segments.md)
+- [`gather` sealed an altered store as sound if the manifest was damaged too](gather-sealed-an-altered-store-beside-a-damaged-manifest.md)
+- [`gather` sealed an altered store as sound if the manifest was damaged too](gather-sealed-an-altered-store.md)
 - [`gather runs/*` overwrote a killed run's only stores with another run's](gather-takes-another-runs-stores.md)
 - [`gather` replaced a sound table by a backup's damaged copy](gather-took-a-damaged-span-over-a-sound-one.md)
 - [`gather` emptied a finished run that lacked one table](gather-wipes-a-finished-run.md)
@@ -519,6 +561,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Isolating a node with an attacked actuator broke `caught`](isolating-an-attacked-actuator-broke-caught.md)
 - [An isolation made within 50 rounds after a reinstatement could be lost unseen](isolation-after-an-order-is-never-checked.md)
 - [A way to the plant that jittered, or took just under 2.5 rounds, gave a false `broken`](jittery-way-to-a-plant-is-called-broken.md)
+- [The status `joining` and a man in the middle excused too much](joining-and-a-tap-excused-too-much.md)
 - [The judge said nothing if an isolation was lost within 50 rounds of being made](judge-misses-an-isolation-lost-soon-after-it-was-heard.md)
 - [A refusal's JUnit file blocked the corrected command](junit-blocks-the-run-folder.md)
 - [The JUnit file failed a bound that the gate left open](junit-failed-an-inconclusive-gate.md)
@@ -558,6 +601,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A `load_factor` for `all` scaled a generation profile](load-factor-for-all-scales-a-generation-profile.md)
 - [A load step on resistors made full converters give more than their limit, often for good](load-step-on-resistors-latches-an-overdraw.md)
 - [A host that had lost its disk fetched its log back from only one backup](log-is-fetched-back-from-one-backup-only.md)
+- [Logs that were on the disk already were counted as still to come](logs-on-the-disk-were-counted-twice.md)
 - [The only healthy converter had to hold, and was blamed for the mean voltage](lone-healthy-node-is-not-excused-as-must-hold.md)
 - [A list in `columns` was refused for a table with a row for each time and meter](long-table-list-refused.md)
 - [Losses in a run's last rounds were not measured](losses-in-a-runs-last-rounds-were-not-measured.md)
@@ -672,7 +716,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A ROC left out the liars of runs without a score](roc-drops-runs-without-scores.md)
 - [A ROC took scores of honest messages for scores of lies](roc-scores-honest-messages-as-lies.md)
 - [Rounded records broke `range` for an honest converter at its limit](rounding-broke-the-asked-share.md)
-- [A run could lose a host's whole log, and still hold](rows-die-with-a-host-and-the-run-holds.md)
 - [Rows whose id was `#1` were left out if another row had no `#`](rows-with-a-hash-id-are-dropped.md)
 - [A plug-in's `rule` that read `setpoint_before` made all honest nodes isolate each other](rule-reading-setpoint-isolates-honest-nodes.md)
 - [`run --hosts` overwrote the folder of a killed run on one machine](run-hosts-spoils-a-killed-runs-folder.md)
@@ -684,6 +727,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`scaling` left a resistive load as it was](scaling-skips-load-ohm.md)
 - [`screen` accused an autoranging meter](screen-accused-an-autoranging-meter.md)
 - [`screen` accused ideal sensors in a run's own export](screen-accused-ideal-sensors.md)
+- [`screen` passed over a logged line in silence](screen-passed-over-a-line-in-silence.md)
 - [`screen` took gaps and marks for readings](screen-read-gaps-as-readings.md)
 - [`screen` cut names short, and refused plain headings](screen-split-headings-blindly.md)
 - [`screen` misjudged slow, mixed and coarse clocks](screen-took-one-rate-for-all.md)
@@ -712,7 +756,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Slander kept a wiped node from getting its isolation back in time](slander-delayed-a-wiped-nodes-isolation.md)
 - [Slow code in a thread or a child passed for real time](slow-code-hid-in-the-background.md)
 - [Slow code just after a freeze passed for the thaw](slow-code-passes-for-a-thaw.md)
-- [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
 - [Slow converters on a feeder no longer shared within 200 rounds](slow-converters-on-a-feeder-share-late.md)
 - [A slow disk on the backup host left half of another host's log uncopied](slow-disk-on-the-backup-loses-seconds-of-log.md)
 - [A scheduled slow disk outlasted its delay while the pace rose](slow-disk-outlasts-its-delay-as-the-pace-rises.md)
@@ -724,6 +767,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` gave advice that it refused, and `--json` printed control characters](small-faults-of-compare.md)
 - [Very noisy voltmeters at a steep droop made the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
 - [The stores of a host's old snapshot kept those of its real disk out](snapshot-stores-shadow-the-real-disk.md)
+- [Some locales' clock times were refused, with wrong advice](some-locales-clocks-were-refused.md)
+- [A profile's spans of time were read as offsets from UTC](spans-of-time-were-read-as-offsets.md)
 - [A unit that a heading spelled another way was passed over](spelled-units-in-headings-pass-unseen.md)
 - [A spike that a link's own delay took over 10 rounds was no measured fault](spike-on-a-slow-link-is-not-measured.md)
 - [An island that was cut into halves wandered out of its voltage limits](split-island-wanders-out-of-its-limits.md)
@@ -763,10 +808,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
 - [The `cooperative` baseline collapsed with no attack at a round of 25 ms](the-cooperative-baseline-collapsed-at-a-longer-round.md)
 - [The CPU figure left out a program's CPU, so a gate on it passed any firmware](the-cpu-figure-left-out-programs.md)
+- [The example program isolates a node whose sensor is mended](the-example-program-isolates-a-mended-node.md)
 - [The feed dropped a second fault of one kind, node and round](the-feed-dropped-a-second-fault-of-a-kind.md)
 - [After a rejoin, the feed told of planned faults that never began](the-feed-told-of-faults-that-never-began.md)
 - [The fuzzer broke an ammeter that a meter does not have](the-fuzzer-broke-a-meters-ammeter.md)
 - [The test of a launcher's growth counted a backup's connections](the-growth-test-counted-a-backups-connections.md)
+- [The running judge waited for a host that it knew to be lost](the-judge-waited-for-a-lost-host.md)
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
 - [The live page announced a hijack again, and a report hid the attacked island](the-live-page-announced-a-hijack-again.md)
 - [The live page did not count a hijacked node that nobody hears as silent](the-live-page-did-not-count-a-cut-liar-as-silent.md)
@@ -778,6 +825,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The report led with the mildest incident, and labelled events that were over](the-report-led-with-the-mildest-incident.md)
 - [The running judge read rounds that it no longer had](the-running-judge-read-rounds-that-it-lacked.md)
 - [On busy cores the judge starved, and `--fail-fast` came late](the-running-judge-starved-on-busy-cores.md)
+- [The runs of a sweep drew the same numbers from NumPy](the-runs-of-a-sweep-drew-alike-from-numpy.md)
 - [The second checker differed from the promises in four places](the-second-checker-differed-from-the-promises.md)
 - [The advised slowdown, and a rig's, left out a slow policy](the-slowdown-left-out-a-slow-policy.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
@@ -785,6 +833,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Thinning let a failed gate pass, and hid slow code](thinning-gave-false-passes.md)
 - [Thinning turned `stale` from `not_exercised` into `held`](thinning-turned-an-untested-stale-into-held.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
+- [The report cut off a key, hid a cause on a phone, and let a name turn a sentence around](three-small-faults-of-the-report.md)
+- [`compare`, `export` and `gather` each missed something that was kept](three-tools-misread-what-was-kept.md)
 - [Time did not wait for restarts, so a periodic crash got no verdict](time-did-not-wait-for-restarts.md)
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
