@@ -207,3 +207,17 @@ def test_a_dead_sensor_at_night_leaves_only_the_mean_off(sensor, seed):
     trial = attempt(gridsieve.build(SITES[f"night, a dead {sensor}"], seed=seed))
     assert [each.kind for each in trial.failures] == ["agreement: mean voltage off"]
     assert trial.promises["safe"] == "held"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an end that two false readings proved is kept"
+)
+def test_range_holds_once_a_sensor_beside_a_liar_is_mended():
+    buses = {"g": bus(76, -5)} | dict.fromkeys("Xabc", bus(20, -4.5, **FULL, **EMPTY))
+    events = (
+        event(250, "sensor", "g", until=620, sensor="current", fault="stuck"),
+        event(350, "load", "gXabc", scale=2.2),
+        hijack("X", 408, "byzantine", first={"voltage": -0.03}),
+    )
+    tables = site(buses, chain("Xgabc", 0.01), combinations("gXabc", 2), 680, *events)
+    assert attempt(gridsieve.build(tables)).promises["range"] != "broken"
