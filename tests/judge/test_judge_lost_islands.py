@@ -102,3 +102,11 @@ def test_an_outage_may_take_one_burst_of_an_attack_that_has_lied(tmp_path):
     run.add_event(300, "hijack", "i/0", until=350, **LIE)
     run.drop("events", "round == 300")
     assert lose(run, "i", 290, 360).exit_code == 0
+
+
+@pytest.mark.parametrize(("length", "status"), [(20, 0), (21, 3), (33, 3), (34, 1)])
+def test_unsafe_rounds_add_up_across_the_end_of_that_start_up(still, length, status):
+    still.set("plant", f"node == 'i/1' and 507 <= round < {507 + length}", voltage=0.9)
+    still.add_event(507, "trip", "i/2", until=540)
+    still.measure("no_plant", 319, 320, *(f"i/{index}" for index in range(8)), detail="afresh")
+    assert still.judge().exit_code == status
