@@ -5,7 +5,7 @@ A model that tested the connectors saved the next version of a policy during a l
 **Cause.** Each start read the disk. For a policy that was a regression, made by [loading some files in each controller](forks-shared-a-plug-ins-open-files.md).
 
 **Fix.** The host keeps the text of policies and attacks. Their modules, the files that a policy holds open, and a program's code cannot be kept so, since they are found by their paths. A start that needs one of those compares it with the run's beginning, and otherwise ends the run with 3 and the file's name.
-Sharing more loads took that check from their open files for a while, which another model found.
+Sharing more loads took that check from their open files for a while, which another model found. It also showed that a module which a policy generates at each load must be left out. An attack's is not.
 A check at the run's end would be simpler, but would spoil runs that never read the new version.
 
 **Test.** tests/plugins/test_plug_in_edits.py.

@@ -71,3 +71,11 @@ def test_a_restart_loads_the_first_version_of_an_attack(shell):
     )
     lie = '[{at=5,until=9,do="hijack",nodes=["isle/1"],attack="lie.py:Lie"},{'
     shell(*RUN, "--set", CRASH[1].replace("[{", lie))
+
+
+@pytest.mark.serial
+def test_a_module_that_each_load_generates_is_no_edit(shell):
+    making = "open('gains.py', 'ab', 0).write(b'#')"
+    for name, text in {"mine.py": making + POLICY, "gains.py": "", "weights": ""}.items():
+        (shell.folder / name).write_text(text)
+    shell(*RUN[:-1], 80, *EARLY_CRASH, "--policy", "mine.py:Mine")

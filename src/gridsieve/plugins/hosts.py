@@ -6,6 +6,7 @@ interpreters, so it has only what is on disk. No file ever runs in the caller's 
 
 import gc
 import hashlib
+import math
 import os
 import random
 import re
@@ -98,10 +99,10 @@ def share(spec: str) -> bool:
     """
     if ":" in spec and not classes.is_spec(spec):
         with Helper(be_silent) as helper:
-            inherited = helper.call(_locked)
+            began, inherited = time.time(), helper.call(_locked)
             is_shared = helper.call(_survives_a_fork, spec, True)
             if not (is_shared or helper.call(_locked) - inherited) and _loads_again(spec):
-                keep(spec.rpartition(":")[0], helper.call(_being_read))
+                keep(spec.rpartition(":")[0], helper.call(_being_read), began)
                 return False
         before = kernel.open_descriptors()
         load(spec, object)
@@ -116,18 +117,24 @@ def require_open_data() -> None:
         stamps.require()
 
 
-def keep(file: str, data: list[str]) -> None:
+def keep(file: str, data: list[str], began: float = math.inf) -> None:
     """Have later forks load a file as it is now, and with these data and its modules unchanged."""
     path = Path(file).resolve()
     text = path.read_bytes()
     modules = imports.local_imports(path)
-    stamps = Stamps([*data, *(str(modules[name]) for name in modules.keys() - sys.modules.keys())])
+    needed = [*data, *(str(modules[name]) for name in modules.keys() - sys.modules.keys())]
+    stamps = Stamps(one for one in needed if not _is_generated(one, began))
 
     def kept() -> bytes:
         stamps.require()
         return text
 
     KEPT.setdefault(path, kept)
+
+
+def _is_generated(file: str | Path, began: float) -> bool:
+    """Whether it has been written since a trial load began."""
+    return os.path.isfile(file) and began < os.path.getmtime(file) < time.time()
 
 
 def _being_read() -> list[str]:
@@ -198,8 +205,8 @@ def _modules_in(spec: str, stated: dict[str, Path], began: float) -> dict[str, P
     modules = [vars(one) for one in _globals(spec) if type(one) is ModuleType]
     found = {one["__name__"]: one.get("__file__") for one in modules}
     local = (name for name in found if name not in stated and imports.is_local(name, found[name]))
-    paths, now = {name: Path(str(found[name])).absolute() for name in local}, time.time()
-    return stated | {at: one for at, one in paths.items() if not began < one.stat().st_mtime < now}
+    paths = {name: Path(str(found[name])).absolute() for name in local}
+    return stated | {at: one for at, one in paths.items() if not _is_generated(one, began)}
 
 
 def _globals(spec: str) -> list[object]:
