@@ -13,6 +13,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
+- [A frozen reading and a lie prove an end that outlasts a repair](a-frozen-reading-and-a-lie-outlast-a-repair.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
