@@ -16,3 +16,22 @@ Tarnvale is `gridsieve run tarnvale --no-report`. The squall is `python -m bench
 
 Tarnvale held in every run, with a median of 1 round to isolation.
 The new medians of CPU lie within the old ranges, so three runs show no cost. But every new squall was worse than the old code's two better ones, so a small one is not ruled out.
+
+## With the ramp limit and the sensors' memory
+
+The same method, for f4d450b2. The machine was slower for both commits.
+
+| | 8f5c3ec1 | f4d450b2 |
+|---|---|---|
+| live Tarnvale, µs of CPU for a controller's round | 112, 110, 101 | 112, 106, 107 |
+| virtual Tarnvale, the same | 14.1, 14.3, 12.6 | 14.3, 13.0, 13.9 |
+| live Tarnvale's folder, MB | 51.4, 51.3, 51.3 | 51.4, 51.4, 51.3 |
+| squall, µs | 118, 115, 113 | 126, 125, 119 |
+| squall, % of rounds missed | 3.96, 2.92, 3.15 | 6.95, 7.19, 4.18 |
+| the same, by the benchmark's floor | 0, 0, 0 | 1.97, 0.32, 0 |
+| squall, median rounds to isolation | 2.5, 2, 2 | 2.5, 3, 2 |
+| squall, p99 of those | 7.7, 8.7, 6 | 11, 13, 8.7 |
+| squall, conclusive runs | 3 | 1 |
+
+Tarnvale held all promises in every run, with a median of 1 round to isolation, and shows no cost.
+**The squall does: about 9% more CPU, and two of three runs were inconclusive.** The floor missed rounds in just those two, so the machine had a part. But every new run was worse than every old one. Which change costs it has not been traced.

@@ -1,6 +1,7 @@
 """Small sites that strain the law: converters at their limits, and gangs of liars."""
 
 from itertools import combinations, pairwise
+from pathlib import Path
 
 import pytest
 from test_attack_protocol import hijack
@@ -221,3 +222,10 @@ def test_range_holds_once_a_sensor_beside_a_liar_is_mended():
     )
     tables = site(buses, chain("Xgabc", 0.01), combinations("gXabc", 2), 680, *events)
     assert attempt(gridsieve.build(tables)).promises["range"] != "broken"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ramp limit holds the others")
+def test_a_load_that_dips_and_returns_overloads_no_stiff_converter():
+    site = Path(__file__).with_name("a-load-dips-and-returns.toml")
+    done = gridsieve.run(site, engine="virtual", workers=1, report=False)
+    assert done.verdict.promises["safe"] == "held"
