@@ -4,6 +4,6 @@
 
 **Cause, by reading.** The limit is lifted by a jump or a swell, and not by a load that returns smoothly.
 
-No mend was tried. The limit stays, since it mends 135 of 163 overloads by a lying majority. It has now needed three clauses, which suggests that it lacks one rule for what a node has sensed itself.
+No mend was tried. The limit stays, since it mends 135 of 163 failures under a lying majority. It has now needed three clauses, which suggests that it lacks one rule for what a node has sensed itself.
 
 The expected failure is `test_a_load_that_dips_and_returns_overloads_no_stiff_converter`.
