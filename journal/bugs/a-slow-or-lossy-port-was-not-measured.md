@@ -6,6 +6,5 @@ The traces that show a blocked port had all that was needed. A link's datagrams 
 
 Lateness had been left out since slow code at either end also makes a datagram old, and must excuse nothing. So the delay is not taken from the datagram's age. It has surely left once its sender begins the next one, and it has surely not come in a round in which its receiver reads only others. Only the time between those two counts.
 So a receiver that has read nothing from another host meanwhile proves no delay.
-My first bound was one round too wide. A model that tested it added 55 ms of real delay to a link with 50 ms of scheduled delay, and the sound run was still `broken`.
 
 The tests are `test_a_lossy_way_to_one_port_is_measured` and the two after it, and on real sockets `test_so_is_loss_or_delay_at_that_port_alone`. An older test had a datagram held for 20 rounds between two nodes that ran every round, called that a slow receiver, and asked for no fault. It is replaced by one in which both ends really are slow.

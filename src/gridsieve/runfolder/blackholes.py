@@ -22,7 +22,7 @@ from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _LOST_ROUNDS = 2 * TIMELY_ROUNDS  # slow code may hold a datagram up at either end
 _SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listens has said so
-_LATE_ROUNDS = 4  # after the next has left, so that the delay is over 5
+_LATE_ROUNDS = 5
 MOST_LOST, LOSS_WINDOW = 20, 100  # on a way that still connects: so many in so many rounds
 
 

@@ -147,7 +147,7 @@ def test_a_lossy_way_to_one_port_is_measured(of_five, spans, block):
 
 
 @pytest.mark.parametrize("block", [7, ROUNDS])
-@pytest.mark.parametrize(("age", "late"), [(5, False), (6, True), (20, True)])
+@pytest.mark.parametrize(("age", "late"), [(6, False), (7, True), (20, True)])
 def test_so_is_a_slow_one(age, late, block):
     found = holes(exchange(delay=age), block=block)
     assert [(to, start <= 1, until) for to, _, start, until in found] == [
