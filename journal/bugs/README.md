@@ -34,6 +34,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A sag outlasts its overload](a-sag-outlasts-its-overload.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
 - [A stall of up to 10 rounds made healthy nodes hold](a-short-stall-used-up-the-grace.md)
+- [Delay or random loss at one port was laid to the controllers](a-slow-or-lossy-port-was-not-measured.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
@@ -277,7 +278,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One skipped round began the judge's count for `hold` and `stale` anew](a-skipped-round-restarted-the-clock-of-hold.md)
 - [A slow converter that restarted on a false sample stayed `faulty` long after its repair](a-slow-converter-stayed-faulty-after-a-restart-and-a-repair.md)
 - [On robust links, a healthy minority along a slow path leaned out of `range`](a-slow-healthy-minority-leaned-out-of-range.md)
-- [Delay or random loss at one port was laid to the controllers](a-slow-or-lossy-port-was-not-measured.md)
 - [A slow policy hid behind its own full socket](a-slow-policy-hid-behind-its-full-socket.md)
 - [A policy gained `held` by restarting slowly](a-slow-restart-gained-held.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)

@@ -8,3 +8,5 @@ Lateness had been left out since slow code at either end also makes a datagram o
 So a receiver that has read nothing from another host meanwhile proves no delay.
 
 The tests are `test_a_lossy_way_to_one_port_is_measured` and the two after it, and on real sockets `test_so_is_loss_or_delay_at_that_port_alone`. An older test had a datagram held for 20 rounds between two nodes that ran every round, called that a slow receiver, and asked for no fault. It is replaced by one in which both ends really are slow.
+
+**Open.** A model that tested this added 55 ms of real delay to a link with 50 ms of scheduled delay, and the sound run was still `broken`. A bound of one round less mended that, but took a slow way's jitter for a `silence`, and was undone.
