@@ -78,7 +78,7 @@ def test_every_command_names_a_lost_last_file(shell, folder, command):
 
 def test_a_folder_cannot_pass_for_an_old_one_by_its_format_alone(folder):
     info = folder / "run.json"
-    info.write_text(info.read_text().replace('"format": 3', '"format": 1'))
+    info.write_text(info.read_text().replace('"format": 4', '"format": 1'))
     assert_named(folder, info, "damaged")
 
 

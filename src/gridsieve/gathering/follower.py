@@ -24,7 +24,7 @@ from gridsieve.gathering.logs import Logs
 from gridsieve.gathering.outlines import Outlines, lacking
 from gridsieve.gathering.thinning import Thinner
 from gridsieve.records import log
-from gridsieve.records.info import FORMAT, Gone, RunInfo
+from gridsieve.records.info import Gone, RunInfo
 from gridsieve.records.observations import Broken, Judged, Note, Thinned
 from gridsieve.records.orders import Injected
 from gridsieve.records.segment import KeySpan, Start
@@ -182,7 +182,7 @@ class Follower:
     def close(self, closing: Closing) -> list[IslandResult]:
         """Its folder must have every segment of these islands that the closing lists."""
         self._logs.update()
-        if self._logs.format < FORMAT:  # what it did not record is rebuilt from the tables
+        if self._logs.legacy:  # what it did not record is rebuilt from the tables
             raise SimulatorError("a log of an older release can be judged only from its tables")
         course, judged = closing.course(self._scenario), self.judged
         rows = sum(

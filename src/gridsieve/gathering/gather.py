@@ -25,7 +25,7 @@ from gridsieve.gathering.sources import (
 )
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log, orders
-from gridsieve.records.info import FORMAT, RunInfo, saved_info
+from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import (
     Start,
@@ -62,7 +62,7 @@ def gather(
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
     if kept.absent and listed and "run.json" not in altered:
-        outdated = lacking(found.outlines.spans, kept.segments) or entries.format < FORMAT
+        outdated = lacking(found.outlines.spans, kept.segments) or entries.legacy
         if lacking(kept.segments, found.outlines.spans) or not (islands is None or outdated):
             _restore(found, entries, sync)
             return absent.fill(folder, kept, entries, islands, workers, sync=sync, note=note)

@@ -10,7 +10,6 @@ from gridsieve.gathering.checkpoints import Checkpoint
 from gridsieve.gathering.folded import Folded
 from gridsieve.gathering.outlines import Outlines, joined, lacking
 from gridsieve.records import log
-from gridsieve.records.info import FORMAT
 from gridsieve.records.segment import (
     AFTER_THE_END,
     KeySpan,
@@ -31,7 +30,7 @@ class Logs:
         self.lasts: dict[int, Segment] = {}  # by host, the outline of its last with rounds
         self.filling: set[int] = set()  # hosts whose segments came out of order in the last update
         self._outlines = [Outlines()]  # to be united
-        self.format = FORMAT  # the oldest of any segment
+        self.legacy = False  # whether any segment is
         self._folded = Folded()
         self._spans: list[KeySpan] = []
         self.files: dict[str, bytes] = {}  # every start has them, and they can be megabytes long
@@ -69,7 +68,7 @@ class Logs:
             intact = log.entries(path, self._read[path])
             if entries := [entry for entry in intact if entry.head.key not in known]:
                 self.unseen += entries
-                self.format = min(self.format, *(entry.head.format for entry in entries))
+                self.legacy |= any(entry.head.legacy for entry in entries)
                 self._read[path] = entries[-1].offset + entries[-1].size
                 spans = to_spans(entry.head.key for entry in entries)
                 self._held[path] = joined([*self._held[path], *spans])

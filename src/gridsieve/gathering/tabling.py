@@ -11,7 +11,6 @@ from pathlib import Path
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import shares, worth
 from gridsieve.records import bulk, log
-from gridsieve.records.info import FORMAT
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import SegmentKey, from_spans
 from gridsieve.runfolder import manifest, published, series
@@ -28,7 +27,7 @@ def move_rows(folder: Path, course: Course, entries: log.Index, most_workers: in
     """For a complete run, whose rows nothing can overrule. The arguments are kept up to date."""
     done, workers = course.published, worth(entries, most_workers)
     own = (one for one in entries.values() if one.path.parent == folder / FOLDER)
-    size = sum(one.size for one in own if one.head.format == FORMAT)
+    size = sum(one.size for one in own if not one.head.legacy)
     frees_room = size >= LEAST_LOG_BYTES or (size and course.scenario.disk_budget_gb)
     if not (frees_room or done.until) or done != published.read(folder, done.run):
         return

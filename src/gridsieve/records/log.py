@@ -43,7 +43,7 @@ from gridsieve.records.segment import KeySpan, Segment, SegmentKey
 from gridsieve.system import folders
 from gridsieve.system.unpacking import Allowance
 
-_FIRST_FORMAT = 2  # format 1 had no log
+_FIRST_FORMAT = 2  # format 1 had no log, and those after 2 differ only in their stores
 _MAGIC = b"GSVL"
 _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its length
 # format, run, key, first round, islands from and to, bytes of the outline, bytes of the raw bulk
@@ -66,6 +66,11 @@ class Head(NamedTuple):
     bulk_bytes: int
     checksum: int
     format: int
+
+    @property
+    def legacy(self) -> bool:
+        """Whether its outline and rows are laid out as only ``legacy`` knows them."""
+        return self.format == _FIRST_FORMAT
 
 
 class LogEntry(NamedTuple):
@@ -107,7 +112,7 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def __init__(self) -> None:
         self.run = b""
-        self.format = FORMAT  # the oldest among them
+        self.legacy = False  # whether any of them is
         self._files: dict[Path, int] = {}
         self._paths: list[Path] = []
         self._rows = bytearray()
@@ -129,7 +134,7 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def put(self, entry: LogEntry) -> None:
         (self.run, key, first, islands, *rest), path, offset, size = entry
-        self.format = min(self.format, entry.head.format)
+        self.legacy |= entry.head.legacy
         if (file := self._files.setdefault(path, len(self._paths))) == len(self._paths):
             self._paths.append(path)
         places = self._places[key.host, key.incarnation]
@@ -268,9 +273,9 @@ def encode(run: str, segment: Segment, plant_sizes: Mapping[int, int] = {}) -> b
 
 
 def with_bulk(frame: bytes, change: Callable[[memoryview], bytes]) -> bytes:
-    """The same segment with less in its bulk. A frame of an older format stays as it is."""
+    """The same segment with less in its bulk. A legacy frame stays as it is."""
     found = _head(frame)
-    if found.format != FORMAT:
+    if found.legacy:
         return frame
     end = _START + found.outline_bytes
     packed = change(memoryview(frame)[end:])
@@ -296,10 +301,10 @@ def decode(frame: bytes, islands: Container[int] | None = None) -> Segment:
     found = _head(frame)
     wanted = found.islands if islands is None else islands
     segment, packed = _outline(frame, found), memoryview(frame)[_START + found.outline_bytes :]
-    if found.format == FORMAT:
-        bulk.decode(packed, wanted, segment)
-    else:
+    if found.legacy:
         old_rows.decode(packed, found.bulk_bytes, wanted, segment)
+    else:
+        bulk.decode(packed, wanted, segment)
     return segment
 
 
@@ -309,7 +314,7 @@ def parcels(
     """The same segment without its rows and notes, and those by island."""
     found = _head(frame)
     segment, packed = _outline(frame, found), memoryview(frame)[_START + found.outline_bytes :]
-    if found.format != FORMAT:
+    if found.legacy:
         packed = memoryview(bulk.encode(decode(frame, islands), {}))
     return segment, bulk.parcels(packed, islands, segment, rows)
 
@@ -392,5 +397,5 @@ def _head(frame: bytes) -> Head:
 
 def _outline(frame: bytes, found: Head) -> Segment:
     outline = frame[_START : _START + found.outline_bytes]
-    outline = packing.expand(outline) if found.format == FORMAT else upgrade_outline(outline)
+    outline = upgrade_outline(outline) if found.legacy else packing.expand(outline)
     return msgspec.msgpack.decode(outline, type=Segment)
