@@ -38,8 +38,10 @@ def test_a_restart_loads_the_first_version_or_ends_the_run(shell, edited, status
 
 
 @pytest.mark.serial
-def test_so_does_one_that_shares_its_load_and_the_weights_that_are_open(shell):
+@pytest.mark.parametrize("round", [5, 280])
+def test_so_does_one_that_shares_its_load_and_the_weights_that_are_open(shell, round):
     policy = "".join(line for line in POLICY.splitlines(True) if "Thread" not in line)
+    policy = policy.replace("own.round > 5", f"own.round > {round}")
     for name, text in {"mine.py": policy, "gains.py": "", "weights": ""}.items():
         (shell.folder / name).write_text(text)
     options = "--policy", "mine.py:Mine", "--set", "control.options.edited=weights"

@@ -1,8 +1,10 @@
 """The user's code sees the same world on each engine, and on each host."""
 
 import gc
+import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 from random import Random
 
@@ -124,6 +126,16 @@ def test_one_files_lock_does_not_take_another_files_threads(shell):
 
 
 @pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one process can load it")
+def test_nor_its_own(shell):
+    top, start = HOLDINGS["thread"]
+    write(
+        shell, f"import fcntl; L = open('lock', 'a+'); fcntl.flock(L, fcntl.LOCK_EX); {top}", start
+    )
+    shell(*RUN)
+
+
+@pytest.mark.serial
 def test_a_log_does_not_take_a_files_threads(shell):
     top, start = HOLDINGS["thread"]
     write(shell, f"LOG = open('log', 'w'); {top}", start)
@@ -223,13 +235,38 @@ def test_the_reference_that_a_detector_gets_does_not_follow_a_broken_sensor(shel
     assert {*marks.query("verdict == 'faulty'").subject} == {"isle/2"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only named files are watched")
 def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself(shell):
     write(shell, start="open('limits.txt').close()")
     words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
     for limit, status in ("1", 0), ("2", 2):
         (shell.folder / "limits.txt").write_text(limit)
         shell(*words, expect=status)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the runs' own output")
+def test_nor_does_it_go_on_with_such_data(shell):
+    write(shell, start="site.index or open('gate').read(); open('limits.txt').close()")
+    (shell.folder / "limits.txt").write_text("1")
+    os.mkfifo(shell.folder / "gate")
+    words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 2, "--workers", 1, "--no-figures"
+    with shell.start(*words) as sweep:
+        (shell.folder / "gate").write_text("")
+        while not (shell.folder / "o" / "finished.jsonl").exists() and sweep.poll() is None:
+            time.sleep(0.01)
+        (shell.folder / "limits.txt").write_text("2")
+        (shell.folder / "gate").write_text("")
+        assert "limits.txt changed" in sweep.communicate()[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's islands share one load")
+def test_a_generator_at_the_top_of_a_file_gives_the_same_with_any_workers(shell):
+    draw = "open('draws', 'ab', 0).write(f'{site.name}={R.random()} '.encode())"
+    write(shell, "import random; R = random.Random(1)", draw)
+    island = '[[island]]\nname = "{}"\ncontrollers = 3\n'
+    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
+    for workers in 1, 2:
+        shell(*RUN, "--engine", "virtual", "--workers", workers, "--out", workers)
+    assert len(set((shell.folder / "draws").read_text().split())) == 6
 
 
 def marks_before_and_after_an_edit(shell, file, *options):
@@ -261,14 +298,10 @@ def test_but_not_one_that_the_file_generates(shell):
     assert not difference(*marks_before_and_after_an_edit(shell, "other"))
 
 
-A_FOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be for output")
-
-
-@pytest.mark.parametrize("named", ['{"model/gains"=1}', pytest.param('"model"', marks=A_FOLDER)])
-def test_the_mark_has_data_that_is_named_by_a_key_or_by_its_folder(shell, named):
+def test_the_mark_has_data_that_is_named_by_a_key(shell):
     write(shell, start="open('model/gains').close()")
     (shell.folder / "model").mkdir()
-    options = "--set", f"control.options={{model={named}}}"
+    options = "--set", 'control.options={model={"model/gains"=1}}'
     assert difference(*marks_before_and_after_an_edit(shell, "model/gains", *options))
 
 

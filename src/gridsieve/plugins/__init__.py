@@ -1,7 +1,6 @@
 """Users' policies, attacks and plants: finding them by name, and the processes that run them."""
 
 from gridsieve.plugins.hosts import (
-    be_silent,
     digests,
     hosted,
     hosting,
@@ -13,6 +12,7 @@ from gridsieve.plugins.hosts import (
 )
 from gridsieve.plugins.identity import named_files
 from gridsieve.plugins.loading import POLICIES, START_S, failure, files, load, policy, specs
+from gridsieve.plugins.probes import be_silent
 
 __all__ = [
     "POLICIES",

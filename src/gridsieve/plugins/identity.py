@@ -46,8 +46,8 @@ class Writes:
         return {word for word, paths in self._paths.items() if _versions(paths) != untouched[word]}
 
 
-def note_outputs(named: Mapping[str, list[str]], notes: Path) -> None:
-    """From now on, add a line with each word whose file this process or a fork opens for output."""
+def output_noter(named: Mapping[str, list[str]], notes: Path) -> opens.Watcher:
+    """Adds a line with each word whose file is opened for output."""
     words = {os.path.realpath(path): word for word, paths in named.items() for path in paths}
 
     def see(path: str, is_output: bool) -> None:
@@ -55,8 +55,7 @@ def note_outputs(named: Mapping[str, list[str]], notes: Path) -> None:
             with notes.open("ab", 0) as file:
                 file.write(os.fsencode(f"{word}\n"))
 
-    if words:
-        opens.watch(see)
+    return see
 
 
 def noted_outputs(notes: Path) -> list[str]:
@@ -74,9 +73,9 @@ def _versions(paths: Iterable[str]) -> set[tuple[int, ...]]:
 
 def named_paths(scenario: Scenario) -> dict[str, list[str]]:
     found = {word: [word] for word in _program_paths(scenario)}
-    if places := _places(scenario):
+    if folders := places(scenario):
         for word in _option_words(scenario):
-            found[word] = [os.path.join(folder, word) for folder in places]
+            found[word] = [os.path.join(folder, word) for folder in folders]
     return found
 
 
@@ -112,10 +111,10 @@ def _program_paths(scenario: Scenario) -> list[str]:
 def named_data(scenario: Scenario) -> list[str]:
     """The paths that a plug-in may make of its options: in the working folder, or beside itself."""
     words = _option_words(scenario)
-    return sorted(os.path.join(folder, word) for folder in _places(scenario) for word in words)
+    return sorted(os.path.join(folder, word) for folder in places(scenario) for word in words)
 
 
-def _places(scenario: Scenario) -> list[str]:
+def places(scenario: Scenario) -> list[str]:
     return ["", *map(os.path.dirname, files(scenario))] if specs(scenario) else []
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from tempfile import TemporaryFile
 from types import SimpleNamespace
 
-_INSTALLED = {"site-packages", "dist-packages"}
+INSTALLED = {"site-packages", "dist-packages"}
 _EDITS_PATH = re.compile(rb"sys\.path|from sys import|addsitedir")
 _STANDARD = Path(os.__file__).parent
 
@@ -25,7 +25,7 @@ def is_local(name: str, file: object) -> bool:
     """Whether a module, native or not, is from outside Python, gridsieve and installed packages."""
     path = Path(str(file))
     return (
-        _INSTALLED.isdisjoint(path.parts)
+        INSTALLED.isdisjoint(path.parts)
         and _is_foreign(name, file)
         and not any(path in _installed_in(folder) for folder in path.parents)
     )

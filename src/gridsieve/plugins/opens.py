@@ -6,11 +6,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 
+Watcher = Callable[[str, bool], object]
+
 _add_hook = cache(sys.addaudithook)  # which cannot be undone
-_watchers: list[Callable[[str, bool], object]] = []
+_watchers: list[Watcher] = []
 
 
-def watch(*watchers: Callable[[str, bool], object]) -> None:
+def watch(*watchers: Watcher) -> None:
     """Only these hear, in later forks too, of each absolute path and whether it is for output."""
     _watchers[:] = watchers
     if watchers:

@@ -8,7 +8,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from gridsieve.records import orders
-from gridsieve.records.raw import FOLDER, LOG_NAMES, OUTPUTS
+from gridsieve.records.raw import FOLDER, LOG_NAMES, OPENED, OUTPUTS
 from gridsieve.system import folders
 
 MANIFEST = "manifest.sha256"
@@ -27,7 +27,17 @@ PART = "part.json"
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
-_KEPT = LOGS, PART, OUTPUTS, TABLED, GIVEN, orders.FILE_NAME, f"{folders.DRAFT}*", *_STORE_COPIES
+_KEPT = (
+    LOGS,
+    PART,
+    OPENED,
+    OUTPUTS,
+    TABLED,
+    GIVEN,
+    orders.FILE_NAME,
+    f"{folders.DRAFT}*",
+    *_STORE_COPIES,
+)
 REPORT = "report.html"
 SUMMARY = "summary.json"
 VERDICT = (SUMMARY, REPORT)

@@ -10,7 +10,7 @@ from live_rigs import ENDLESS, scenario, wait_for
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
 from gridsieve.plugins import opens
-from gridsieve.plugins.identity import Writes, named_files, note_outputs, noted_outputs
+from gridsieve.plugins.identity import Writes, named_files, noted_outputs, output_noter
 
 pytestmark = pytest.mark.serial
 
@@ -58,6 +58,74 @@ def test_a_host_with_other_files_is_refused_but_not_for_those_that_the_run_made(
     part(1, 2, *OPTIONS).says("started")
     operator.stop(first.out)
     first.ends(0, 1)
+
+
+IN_A_FOLDER = """
+import os
+from contextlib import suppress
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        os.system("echo $$ >> model/made")
+        for name in "gains", "made", "state":
+            with suppress(FileNotFoundError):
+                open(f"{options['model']}/{name}").close()
+
+    def steer(self, own, message):
+        open("model/state", "ab", 0).write(b"more")
+        return super().steer(own, message)
+"""
+FOLDER = "--spread", "--policy", "mine.py:Mine", "--set", 'control.options={model="model"}'
+
+
+def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(part, write, tmp_path):
+    write("open_ended = true\n" + scenario(ENDLESS))
+    (tmp_path / "mine.py").write_text(IN_A_FOLDER)
+    (model := tmp_path / "model").mkdir()
+    for name in "gains", "made", "unread":
+        (model / name).write_text("1")
+    first, second = (part(index, 2, *FOLDER) for index in range(2))
+    first.reach(20)
+    second.kill(first)
+    for name in "gains", "unread":
+        (model / name).write_text("2")
+    for out in (second.out.name, "empty"):
+        refused = part(1, 2, *FOLDER, out=out)
+        assert refused.process.wait(60) == 2 and "model/gains" in refused.text
+    (model / "gains").write_text("1")
+    part(1, 2, *FOLDER).says("started")
+    operator.stop(first.out)
+    first.ends(0, 1)
+
+
+def in_two_homes(part, tmp_path, theirs, policy):
+    hosts = []
+    for index, gains in enumerate(["1", theirs]):
+        (model := tmp_path / f"home-{index}" / "model").mkdir(parents=True)
+        (model / ("gains" if gains else "other")).write_text(str(gains))
+        (model / "unread").write_text(str(index))
+        (model.parent / "mine.py").write_text(
+            "import os; os.chdir(os.path.dirname(__file__))" + policy
+        )
+        hosts.append(part(index, 2, *FOLDER, "--policy", f"{model.parent}/mine.py:Mine"))
+    return hosts
+
+
+@pytest.mark.parametrize(("theirs", "status"), [("1", 0), ("2", 2), (None, 2)])
+def test_nor_does_a_run_begin_with_one(part, write, tmp_path, theirs, status):
+    write(scenario(40))
+    for host in in_two_homes(part, tmp_path, theirs, IN_A_FOLDER):
+        assert host.process.wait(120) == status, host.text
+        assert ("model/gains" in host.text) == bool(status)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts compare only at the start")
+def test_nor_is_there_a_verdict_if_they_read_it_only_later(part, write, tmp_path):
+    write(scenario(40))
+    late = IN_A_FOLDER.replace('"gains", ', "").replace('state", "ab", 0).write(b"more', "gains")
+    assert {host.process.wait(120) for host in in_two_homes(part, tmp_path, "2", late)} != {0}
 
 
 LOGGER = """
@@ -129,7 +197,7 @@ def test_an_edit_that_is_still_in_sqlites_log_counts(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(("mode", "is_output"), [("a+", False), ("a", True), ("w+", True)])
 def test_so_is_one_that_is_opened_for_reading_later(tmp_path, mode, is_output):
-    note_outputs({"table": [str(tmp_path / "table")]}, tmp_path / "notes")
+    opens.watch(output_noter({"table": [str(tmp_path / "table")]}, tmp_path / "notes"))
     try:
         (tmp_path / "table").open(mode).close()
     finally:

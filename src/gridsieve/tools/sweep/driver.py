@@ -84,7 +84,7 @@ def run(
         plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify, scheduler is None)
     with open_ledger(folder, plan.identity) as ledger:
         cells, earlier = plan.cells(), ledger.finished
-        if file := plan.changed_import(earlier.values()):
+        if file := plan.changed_file(earlier.values()):
             raise another_sweep(folder, f"{file} has changed")
         # Nothing tells whether a class's globals have changed, but what it does with them.
         again = sorted(cell for cell in earlier if cell.variant in plan.with_classes)
@@ -157,6 +157,6 @@ def _work(
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
             plan.check_unchanged()
-            if file := plan.changed_import([future.result()]):
+            if file := plan.changed_file([future.result()]):
                 raise SimulatorError(f"{file} changed during the sweep, so the runs would differ")
             yield running.pop(future), future.result()

@@ -5,9 +5,10 @@ import itertools
 import math
 import os
 import shlex
+import time
 import tomllib
 import uuid
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from numbers import Integral
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
@@ -17,7 +18,8 @@ import msgspec
 from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins.identity import file_digests, named_data, program_digests, words_in
+from gridsieve.plugins import data as plug_in_data
+from gridsieve.plugins.identity import file_digests, named_data, places, program_digests, words_in
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain
@@ -71,12 +73,13 @@ class SweepPlan:
         self._inputs = _Inputs(source, [self._overrides, self.vary])
         self._source = source if isinstance(source, str | Path) else self._inputs.tables
         self.with_classes: set[int] = set()  # variants
-        self._call = uuid.uuid4().hex
+        self._call, self._began = uuid.uuid4().hex, time.time()
         self._imports: dict[str, dict[str, str]] = {}  # digests, by plug-in and module
         self._plug_ins: dict[str, bytes] = {}
         self._programs: dict[str, str] = {}
         self._data: dict[str, str] = {}
         self._imported: dict[str, str] = {}  # digests, by file, as the runs have told them
+        self._opened: dict[str, set[str]] = {}  # likewise
         notes: list[str] = []
         for index in sorted(range(len(self.variants)), key=self._plug_ins_of):
             scenario, reached = self._first_that_runs(self.variants[index], seeds, notes.append)
@@ -150,6 +153,7 @@ class SweepPlan:
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
         modules = {name: one for file in sources for name, one in self._imports[file].items()}
         named = named_data(scenario)
+        folders = list(filter(os.path.isdir, named))
         return SweepJob(
             scenario,
             sources,
@@ -158,16 +162,18 @@ class SweepPlan:
             modules,
             self._call,
             data={file: self._data[file] for file in named if file in self._data},
-            data_folders=list(filter(os.path.isdir, named)),
+            data_folders=folders,
             folder=os.getcwd(),
+            began=self._began,
+            watched=[os.path.abspath(one) for one in [*places(scenario), *folders]],
         )
 
     def check_unchanged(self) -> None:
         """A run counts only if this passes after its end, as it may read a file at any time."""
         self._inputs.check()
 
-    def changed_import(self, outcomes: Iterable[RunFigures]) -> str | None:
-        """A module that these runs imported, and that other runs did or would find changed.
+    def changed_file(self, outcomes: Collection[RunFigures]) -> str | None:
+        """A module or data that these runs read, and that other runs did or would find changed.
 
         Only a run can tell which file its code means, once that has edited the path.
         """
@@ -175,6 +181,13 @@ class SweepPlan:
         here = file_digests({file for file, _ in told})
         for file, digest in sorted(told):
             if {self._imported.setdefault(file, digest), here.get(file, digest)} != {digest}:
+                return file
+        opened = {entry for outcome in outcomes for entry in outcome.opened.items()}
+        for file, digest in opened:
+            now = plug_in_data.digest(file, self._began)
+            self._opened.setdefault(file, set()).update({digest, now} - {plug_in_data.MISSING})
+        for file, _ in sorted(opened):
+            if len(self._opened[file]) > 1 and plug_in_data.OUTPUT not in self._opened[file]:
                 return file
         return None
 

@@ -15,7 +15,7 @@ from msgspec import Struct, json, structs
 
 from gridsieve import plugins
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import imports
+from gridsieve.plugins import data, imports, opens
 from gridsieve.plugins.identity import file_digests, program_digests
 from gridsieve.scenario import Scenario
 from gridsieve.system import folders
@@ -36,6 +36,8 @@ class SweepJob(NamedTuple):
     data: Mapping[str, str] = {}  # the `data_digests` where the sweep was started
     data_folders: Sequence[str] = ()  # that options name there
     folder: str = ""  # the working folder there
+    began: float = 0.0  # when it was started or resumed
+    watched: Sequence[str] = ()  # the folders there in which plug-ins may find data
 
 
 class RunFigures(Struct, kw_only=True):
@@ -71,10 +73,13 @@ class RunFigures(Struct, kw_only=True):
     error: str | None = None
     detection: Detection | None = None
     imported: dict[str, str] = {}  # by file, the digests of the local modules that the run imported
+    opened: dict[str, str] = {}  # the same of the files that it opened in the watched folders
 
     def repeats(self, other: "RunFigures") -> bool:
         """Whether it is the same result, once stored. Only a worker's first run imports."""
-        one, two = (json.encode(structs.replace(run, imported={})) for run in (self, other))
+        one, two = (
+            json.encode(structs.replace(run, imported={}, opened={})) for run in (self, other)
+        )
         return json.decode(one) == json.decode(two)  # type: ignore[no-any-return]
 
     @classmethod
@@ -134,8 +139,15 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
 
 
 def _witnessed(job: SweepJob, scratch: Path) -> RunFigures:
-    with imports.witnessed(scratch) as imported:
-        figures = _figures(job, scratch)
+    with imports.witnessed(scratch) as imported, tempfile.NamedTemporaryFile(dir=scratch) as notes:
+        if job.watched:
+            opens.watch(data.noter({folder: folder for folder in job.watched}, Path(notes.name)))
+        try:
+            figures = _figures(job, scratch)
+        finally:
+            opens.watch()
+        opened = data.noted(Path(notes.name), job.began).items()
+    figures.opened = {file: digest for file, digest in opened if os.path.isfile(file)}
     figures.imported = imported
     return figures
 

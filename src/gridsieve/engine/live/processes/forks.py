@@ -14,7 +14,6 @@ from gridsieve.engine.live.processes.plan import Plan
 from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.errors import InputError, SimulatorError, Superseded
-from gridsieve.plugins.hosts import require_open_data
 from gridsieve.plugins.loading import KEPT
 from gridsieve.records.observations import Failed
 from gridsieve.system import kernel
@@ -46,8 +45,6 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
         kernel.close_all_but([child.socket, birth.gate, *plan.shared.descriptors(), *kept, *pipes])
         if child.customized:
             kernel.unshare_places()
-            if birth.restart is not None:
-                require_open_data()
         gc.enable()
         config.run(birth, plan.shared)
         while True:

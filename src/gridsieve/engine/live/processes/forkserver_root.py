@@ -17,9 +17,10 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
+from gridsieve.plugins import data, opens
 from gridsieve.plugins.hosts import keep
-from gridsieve.plugins.identity import note_outputs
-from gridsieve.records.raw import FOLDER, OUTPUTS
+from gridsieve.plugins.identity import output_noter
+from gridsieve.records.raw import FOLDER, OPENED, OUTPUTS
 from gridsieve.system import kernel, processes, threads
 from gridsieve.system.children import die_with
 
@@ -52,7 +53,9 @@ def _start(launcher: int, planned: int) -> None:
     with open(planned, "rb") as file:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path
-    note_outputs(plan.named, Path(plan.shared.folder, FOLDER, OUTPUTS))
+    if plan.named or plan.named_folders:
+        outputs, opened = (Path(plan.shared.folder, FOLDER, name) for name in (OUTPUTS, OPENED))
+        opens.watch(output_noter(plan.named, outputs), data.noter(plan.named_folders, opened))
     for scenario in plan.scenarios:
         with suppress(Exception):  # each worker reports its own failure
             if not plugins.share(scenario.control.policy):

@@ -41,6 +41,7 @@ class Plan(NamedTuple):
     key_tables: KeyTables
     wait_s: float = 0.0  # for an FMU to terminate
     named: Mapping[str, list[str]] = {}  # the paths of each word that a rejoin compares
+    named_folders: Mapping[str, str] = {}  # whose data the hosts compare
     files: Sequence[str] = ()  # of plug-ins in Python
     waits: bool = True  # else time is strict
     reloads: bool = False  # it is, and controllers load a policy's file for themselves

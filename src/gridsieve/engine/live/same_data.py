@@ -1,0 +1,48 @@
+"""All hosts' plug-ins must have read the same data from the folders that options name."""
+
+import hashlib
+import os
+from collections.abc import Iterable
+
+from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.peers import Peers
+from gridsieve.errors import InputError
+from gridsieve.plugins import data
+from gridsieve.plugins.identity import named_paths
+from gridsieve.records.raw import FOLDER, OPENED
+
+Version = tuple[float, float]  # a file's name and content, as numbers that a meeting can carry
+
+
+def settle(part: Part, peers: Peers, since: float) -> list[Version]:
+    """Once all have started. Returns what a host that rejoins must have."""
+    if part.alone or not named_paths(part.scenario):
+        return []
+    own = _read(part, since)
+    said = peers.meet([number for version in own for number in version]).values
+    versions = {one for values in said for one in zip(values[::2], values[1::2], strict=True)}
+    _require_one_each(own, versions)
+    return sorted(one for one in versions if one[1] != _number(data.MISSING))  # it may be made yet
+
+
+def require(part: Part, settled: list[Version], since: float) -> None:
+    if settled:
+        _require_one_each(_read(part, since), settled)
+
+
+def _read(part: Part, since: float) -> dict[Version, str]:
+    found = data.noted(part.folder / FOLDER / OPENED, since).items()
+    return {(_number(name), _number(one)): name for name, one in found if one != data.OUTPUT}
+
+
+def _require_one_each(own: dict[Version, str], others: Iterable[Version]) -> None:
+    names = {file: name for (file, _), name in own.items()}
+    first: dict[float, float] = {}
+    for file, content in [*own, *others]:
+        if first.setdefault(file, content) != content:
+            name = names.get(file, "a file, which those that read it name")
+            raise InputError(f"the hosts' plug-ins have read different versions of {name}")
+
+
+def _number(text: str) -> float:
+    return float(int.from_bytes(hashlib.sha256(os.fsencode(text)).digest()[:6]))
