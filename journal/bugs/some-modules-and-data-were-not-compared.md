@@ -4,8 +4,10 @@ A model that tested the connectors edited a module that its policy loads with `i
 
 **Cause.** Modules were found only by import statements, and data only by an option's values.
 
-**Fix.** The trial load adds the local modules among the file's globals. A key counts as a word if it has a dot or a slash. The tests are `test_the_mark_has_a_module_that_no_import_statement_names` and the next.
-All of `sys.modules` would find more, but libraries put generated modules there, which differ between hosts. So does one that the plug-in itself generates, as another model found. A module that was written during the load is left out.
+**Fix.** A key counts as a word if it has a dot or a slash. Hosts note each module of the user's as it is imported or run, and compare those after the start. The tests are `test_the_mark_has_data_that_is_named_by_a_key` and `test_hosts_compare_modules_that_no_import_statement_names`.
+
+**What failed.** I first had a trial load add the modules among the file's globals to the run's mark. Another model got past that with an import in `__init__`, and with one whose module no global holds. It also found that a part which `ssh` starts makes no trial load, so it was refused for the very same files.
+The mark now has only the modules that the text names. A module that the run itself has written is left out, as is one in a `.cache` folder, since generated code differs between hosts.
 
 **A folder that an option names** was not compared either. It is just as often for output, or is the working folder, so its digest would refuse sound runs. Hosts now compare [what their plug-ins have read](../data-is-what-is-read.md) from it.
 The tests are `test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin` and the next. They replace an xfail that asked for the folder in the run's mark, and ask instead for the refusal that the mark is for.

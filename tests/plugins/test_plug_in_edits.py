@@ -48,6 +48,21 @@ def test_so_does_one_that_shares_its_load_and_the_weights_that_are_open(shell, r
     assert "weights has changed since" in shell(*RUN, *CRASH, *options, expect=3).stderr
 
 
+TOO_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only at a start")
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("method", ["__init__", pytest.param("steer", marks=TOO_LATE)])
+def test_and_one_that_imports_a_module_in_a_method(shell, method):
+    policy = "".join(line for line in POLICY.splitlines(True) if "Thread" not in line)
+    start = f"    def {method}(self, *a):\n        import gains; return super().{method}(*a)\n"
+    files = {"mine.py": policy.replace("import gains\n", "") + start, "gains.py": "X = 1"}
+    for name, text in (files | {"weights": ""}).items():
+        (shell.folder / name).write_text(text.replace("assert False", "X = 2"))
+    options = "--policy", "mine.py:Mine", "--set", "control.options.edited=gains.py"
+    assert "gains.py has changed since" in shell(*RUN, *CRASH, *options, expect=3).stderr
+
+
 @pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
 @pytest.mark.parametrize(
     ("deed", "status"),

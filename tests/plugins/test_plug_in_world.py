@@ -152,6 +152,14 @@ def test_openmp_works_in_controllers_that_share_a_load(shell):
     shell(*RUN)
 
 
+@pytest.mark.parametrize("engine", [*ENGINES, "sweep"])
+def test_a_log_that_the_top_level_opens_gets_every_line(shell, engine):
+    write(shell, "LOG = open('log', 'a')", "print(site.index, file=LOG)")
+    sweep = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
+    shell(*(sweep if engine == "sweep" else (*RUN, "--engine", engine)))
+    assert sorted((shell.folder / "log").read_text().split()) == list("012345")
+
+
 def test_a_sweep_keeps_no_lock_between_its_runs(shell):
     top = "import fcntl; LOCK = open('lock', 'a'); fcntl.flock(LOCK, fcntl.LOCK_EX)"
     write(shell, top + "; LOADER = os.getpid()", "assert LOADER == os.getpid()")
@@ -215,7 +223,9 @@ def test_a_part_that_ssh_starts_works_in_the_first_hosts_folder(shell, monkeypat
     (shell.folder / "home").mkdir()
     login = "import os, sys; os.chdir('home'); os.execlp('sh', 'sh', '-c', sys.argv[-1])"
     (shell.folder / "login.py").write_text(login)
-    write(shell, start="open('small.toml').close()")
+    (shell.folder / "near.py").touch()
+    top = "import importlib, sys; sys.path.insert(0, '.'); near = importlib.import_module('near')"
+    write(shell, top, "open('small.toml').close()")
     hosts = "--hosts", "127.0.0.1,127.0.0.2", "--spread", "--port", free_port()
     shell(*RUN, *hosts, "--ssh", f"{sys.executable} login.py")
 
@@ -276,26 +286,6 @@ def marks_before_and_after_an_edit(shell, file, *options):
         shell(*RUN, "--engine", "virtual", "--rounds", 5, "--out", out, *options)
         marks.append(replace(mark_of(shell.folder / out), run=""))
     return marks
-
-
-@pytest.mark.parametrize(
-    "how",
-    [
-        "sys.path.insert(0, '.'); gains = importlib.import_module('gains')",
-        "gains = util.module_from_spec(util.spec_from_file_location('gains', 'gains.py'))",
-    ],
-    ids=["name", "path"],
-)
-def test_the_mark_has_a_module_that_no_import_statement_names(shell, how):
-    write(shell, f"import importlib, sys; from importlib import util; {how}")
-    assert difference(*marks_before_and_after_an_edit(shell, "gains.py"))
-
-
-def test_but_not_one_that_the_file_generates(shell):
-    made = "made = util.module_from_spec(util.spec_from_file_location('made', 'made.py'))"
-    making = "open('made.py', 'wb', 0).write(b'%d' % os.getpid())"
-    write(shell, f"from importlib import util; {making}; {made}")
-    assert not difference(*marks_before_and_after_an_edit(shell, "other"))
 
 
 def test_the_mark_has_data_that_is_named_by_a_key(shell):

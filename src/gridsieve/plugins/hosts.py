@@ -40,7 +40,7 @@ class _Kept(threading.local):
 
 
 _kept = _Kept()
-_open_data: list[Stamps] = []
+RESTART_CHECKS: list[Callable[[], None]] = []  # each raises if what a restart has read has changed
 _reached: dict[Path, dict[str, Path]] = {}  # as each file's last try-out found it
 os.register_at_fork(after_in_child=lambda: vars(_kept).clear())
 
@@ -100,14 +100,9 @@ def share(spec: str) -> bool:
         before = kernel.open_descriptors()
         load(spec, object)
         threads.pause_openmp()
-        _open_data.append(Stamps(f"/proc/self/fd/{at}" for at in {*kernel.read_files()} - before))
+        left_open = Stamps(f"/proc/self/fd/{at}" for at in {*kernel.read_files()} - before)
+        RESTART_CHECKS.append(left_open.require)
     return True
-
-
-def require_open_data() -> None:
-    """What the shared loads keep open must be as it was."""
-    for stamps in _open_data:
-        stamps.require()
 
 
 def keep(file: str, data: list[str], began: float = math.inf) -> None:
@@ -143,13 +138,13 @@ def reached(file: str | Path) -> dict[str, Path]:
 
 
 def digests(named: Iterable[str]) -> dict[str, str]:
-    """Of each spec's file and the local modules that it imports, whatever folder it is in."""
+    """Of each spec's file and the local modules that its text names, whatever folder it is in."""
     found: dict[str, str] = {}
     for spec in named:
         name, file = Path(spec).name, Path(spec.rpartition(":")[0])
         if file.is_file():  # a class has none, and a missing one is refused by whoever loads it
             namesakes = found.get(name, "").encode()
-            code = b"".join(map(Path.read_bytes, [file, *reached(file).values()]))
+            code = b"".join(map(Path.read_bytes, [file, *imports.local_imports(file).values()]))
             found[name] = hashlib.sha256(namesakes + code).hexdigest()
     return found
 

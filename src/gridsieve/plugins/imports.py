@@ -6,15 +6,15 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
+from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import Distribution
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from tempfile import TemporaryFile
-from types import SimpleNamespace
 
 INSTALLED = {"site-packages", "dist-packages"}
 _EDITS_PATH = re.compile(rb"sys\.path|from sys import|addsitedir")
@@ -79,21 +79,31 @@ def origin(name: str) -> str | None:
     return spec.origin if spec else None
 
 
+def watch(see: Callable[[str, Path], object]) -> MetaPathFinder:
+    """Tell the name and file of each local module that this process or a fork imports."""
+
+    class Witness(MetaPathFinder):
+        def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> None:
+            with suppress(OSError, ValueError):  # the import's own affair, or the log is closed
+                if (spec := PathFinder.find_spec(name, path)) and is_local(name, spec.origin):
+                    see(name, Path(str(spec.origin)).absolute())
+
+    sys.meta_path.insert(0, witness := Witness())
+    return witness
+
+
 @contextmanager
 def witnessed(scratch: Path) -> Iterator[dict[str, str]]:
-    """Fills in, by file, the digest of each local module that this process or a fork imports."""
+    """Fills in, by file, the digest of each such module."""
     found: dict[str, str] = {}
     with TemporaryFile("a+b", buffering=0, dir=scratch) as log:
 
-        def look(name: str, path: Sequence[str] | None, target: object = None) -> None:
-            with suppress(OSError, ValueError):  # the import's own affair, or the log is closed
-                if (spec := PathFinder.find_spec(name, path)) and is_local(name, spec.origin):
-                    file = Path(str(spec.origin)).absolute()
-                    content = hashlib.sha256(file.read_bytes()).hexdigest()
-                    for one in {file, file.resolve()}:  # a link may be moved, or be a worker's own
-                        log.write(f"{json.dumps([str(one), content])}\n".encode())
+        def see(name: str, file: Path) -> None:
+            content = hashlib.sha256(file.read_bytes()).hexdigest()
+            for one in {file, file.resolve()}:  # a link may be moved, or be a worker's own
+                log.write(f"{json.dumps([str(one), content])}\n".encode())
 
-        sys.meta_path.insert(0, witness := SimpleNamespace(find_spec=look))
+        witness = watch(see)
         try:
             yield found
         finally:

@@ -1,6 +1,8 @@
 """Finding a policy, an attack or a plant by name. Naming a plug-in's file runs it."""
 
+import gc
 import hashlib
+import io
 import sys
 import traceback
 from collections.abc import Callable
@@ -19,6 +21,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.plants import FMU_SUFFIX
+from gridsieve.system import children
 
 T = TypeVar("T")
 
@@ -117,5 +120,13 @@ def _run(path: Path) -> dict[str, Any]:
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
+    before = _buffered()
     exec(compile(KEPT.get(path, path.read_bytes)(), path, "exec"), vars(module))
+    children.LOGS.update(_buffered() - before)
+    children.flush_output()  # or each fork would repeat it
     return vars(module)
+
+
+def _buffered() -> set[io.IOBase]:
+    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+    return {one for one in gc.get_objects() if type(one) in kinds}

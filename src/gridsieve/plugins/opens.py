@@ -1,10 +1,11 @@
-"""Seeing which files Python code opens. Native libraries open theirs unseen."""
+"""Seeing which files Python code opens or runs. Native libraries open theirs unseen."""
 
 import os
 import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
+from types import CodeType
 
 Watcher = Callable[[str, bool], object]
 
@@ -17,6 +18,17 @@ def watch(*watchers: Watcher) -> None:
     _watchers[:] = watchers
     if watchers:
         _add_hook(_hear)
+
+
+def watch_code(see: Callable[[str], object]) -> None:
+    """For good, tell the path of each file whose code is run, with or without an import."""
+
+    def hear(event: str, given: tuple[object, ...]) -> None:
+        if event == "exec" and isinstance(code := given[0], CodeType):
+            with suppress(OSError, ValueError):
+                see(os.path.abspath(code.co_filename))
+
+    _add_hook(hear)
 
 
 def _hear(event: str, given: tuple[object, ...]) -> None:

@@ -16,9 +16,11 @@ import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from io import IOBase
 from multiprocessing.connection import Connection, wait
 from multiprocessing.context import ForkProcess
 from typing import Self, TypeVar
+from weakref import WeakSet
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.system import threads
@@ -27,6 +29,7 @@ from gridsieve.system.processes import claim_interpreter, environment, import_pa
 Result = TypeVar("Result")
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+LOGS: WeakSet[IOBase] = WeakSet()  # a fork ends without closing the files of any module
 _TERMINAL_SIGNALS = signal.SIGHUP, signal.SIGINT
 _LOOK_S = 0.2  # for a death that no end of a pipe tells of, as another fork may hold that end
 
@@ -240,8 +243,8 @@ def forking() -> Iterator[None]:
 
 
 def flush_output() -> None:
-    """Write out what Python and native code have printed."""
-    for stream in (sys.stdout, sys.stderr):
+    """Write out what Python and native code have printed, also to `LOGS`."""
+    for stream in (sys.stdout, sys.stderr, *LOGS):
         with suppress(OSError, ValueError, AttributeError):
             stream.flush()
     ctypes.CDLL(None).fflush(None)

@@ -106,6 +106,7 @@ def in_two_homes(part, tmp_path, theirs, policy):
         (model := tmp_path / f"home-{index}" / "model").mkdir(parents=True)
         (model / ("gains" if gains else "other")).write_text(str(gains))
         (model / "unread").write_text(str(index))
+        (model.parent / "gains.py").write_text(f"X = {gains}")
         (model.parent / "mine.py").write_text(
             "import os; os.chdir(os.path.dirname(__file__))" + policy
         )
@@ -126,6 +127,44 @@ def test_nor_is_there_a_verdict_if_they_read_it_only_later(part, write, tmp_path
     write(scenario(40))
     late = IN_A_FOLDER.replace('"gains", ', "").replace('state", "ab", 0).write(b"more', "gains")
     assert {host.process.wait(120) for host in in_two_homes(part, tmp_path, "2", late)} != {0}
+
+
+IMPORTER = """
+import importlib, sys; sys.path.insert(0, os.getcwd())
+from importlib import util
+from gridsieve.control.screened import Screened
+{}
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        {}
+"""
+BY_NAME = "X = importlib.import_module('gains').X"
+BY_PATH = (
+    "gains = util.module_from_spec(spec := util.spec_from_file_location('gains', 'gains.py')); "
+    "spec.loader.exec_module(gains)"
+)
+MADE = "open('gains.py', 'wb', 0).write(b'X = %d' % os.getpid()); "
+
+
+@pytest.mark.parametrize(
+    ("top", "later", "status"),
+    [
+        (BY_NAME, "", 2),
+        ("", BY_NAME, 2),
+        (BY_PATH, "", 2),
+        ("", BY_PATH, 2),
+        (MADE + BY_NAME, "", 0),
+    ],
+    ids=["name", "name late", "path", "path late", "generated"],
+)
+def test_hosts_compare_modules_that_no_import_statement_names(
+    part, write, tmp_path, top, later, status
+):
+    write(scenario(40))
+    for host in in_two_homes(part, tmp_path, "2", IMPORTER.format(top, later)):
+        assert host.process.wait(120) == status, host.text
+        assert ("gains" in host.text) == bool(status)
 
 
 LOGGER = """

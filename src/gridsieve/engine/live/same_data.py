@@ -1,4 +1,4 @@
-"""All hosts' plug-ins must have read the same data from the folders that options name."""
+"""All hosts' plug-ins must have read the same modules, and the same data in named folders."""
 
 import hashlib
 import os
@@ -8,30 +8,29 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.peers import Peers
 from gridsieve.errors import InputError
 from gridsieve.plugins import data
-from gridsieve.plugins.identity import named_paths
-from gridsieve.records.raw import FOLDER, OPENED
+from gridsieve.plugins.loading import specs
 
 Version = tuple[float, float]  # a file's name and content, as numbers that a meeting can carry
 
 
-def settle(part: Part, peers: Peers, since: float) -> list[Version]:
+def settle(part: Part, peers: Peers) -> list[Version]:
     """Once all have started. Returns what a host that rejoins must have."""
-    if part.alone or not named_paths(part.scenario):
+    if part.alone or not specs(part.scenario):
         return []
-    own = _read(part, since)
+    own = _read(part)
     said = peers.meet([number for version in own for number in version]).values
     versions = {one for values in said for one in zip(values[::2], values[1::2], strict=True)}
     _require_one_each(own, versions)
     return sorted(one for one in versions if one[1] != _number(data.MISSING))  # it may be made yet
 
 
-def require(part: Part, settled: list[Version], since: float) -> None:
+def require(part: Part, settled: list[Version]) -> None:
     if settled:
-        _require_one_each(_read(part, since), settled)
+        _require_one_each(_read(part), settled)
 
 
-def _read(part: Part, since: float) -> dict[Version, str]:
-    found = data.noted(part.folder / FOLDER / OPENED, since).items()
+def _read(part: Part) -> dict[Version, str]:
+    found = part.reads.digests().items()
     return {(_number(name), _number(one)): name for name, one in found if one != data.OUTPUT}
 
 

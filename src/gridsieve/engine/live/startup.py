@@ -66,7 +66,7 @@ class Startup:
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()
         self.lag = LagWatch(part.period(), part.host)
-        self._writes, self._began = Writes(part.scenario), time.time()
+        self._writes = Writes(part.scenario)
         self._data: list[same_data.Version] = []
         self._costs: Costs | None = None  # until its advice has been given
         self._slowdown = 1.0
@@ -105,7 +105,7 @@ class Startup:
             first = due = 0
         else:
             self._call_roll(group, WARM)
-            same_data.require(part, terms.data, self._began)
+            same_data.require(part, terms.data)
             slowdown, past = part.slowdown or 1.0, self._with_cells_lag(past)
             epoch, due = joined.epoch, math.ceil(self._due(REJOINING_LEAD_S)) + 1
             first = past.first_round(due, found)
@@ -209,7 +209,7 @@ class Startup:
             self._costs = Costs(part, group.pages, busy_s)
             needed = part.slowdown or max(self._costs.foreseen(), far)
         self._unmark_outputs()
-        self._data = same_data.settle(part, self._peers, self._began)
+        self._data = same_data.settle(part, self._peers)
         self._slowdown, moment = self._agree(needed)
         if self._slowdown < far and far > 1:
             plant = "the rig" if scenario.rig else "a plant on another host"

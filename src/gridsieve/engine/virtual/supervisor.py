@@ -59,6 +59,7 @@ def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
         try:
             with chdir(os.curdir):  # so that each island's code starts in the same folder
                 run_island(job, number, watcher, watcher.position if job.foreign else None)
+            flush_output()
             pipe.send(("done",))
         except Exception as error:
             pipe.send(("raised", portable(error)))

@@ -140,13 +140,14 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
 
 def _witnessed(job: SweepJob, scratch: Path) -> RunFigures:
     with imports.witnessed(scratch) as imported, tempfile.NamedTemporaryFile(dir=scratch) as notes:
+        reads = data.Reads(Path(notes.name).absolute(), job.began)
         if job.watched:
-            opens.watch(data.noter({folder: folder for folder in job.watched}, Path(notes.name)))
+            opens.watch(reads.in_folders({folder: folder for folder in job.watched}))
         try:
             figures = _figures(job, scratch)
         finally:
             opens.watch()
-        opened = data.noted(Path(notes.name), job.began).items()
+        opened = reads.digests().items()
     figures.opened = {file: digest for file, digest in opened if os.path.isfile(file)}
     figures.imported = imported
     return figures

@@ -17,7 +17,7 @@ from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.plugins.loading import KEPT
 from gridsieve.records.observations import Failed
 from gridsieve.system import kernel
-from gridsieve.system.children import die_with, reseed_numpy
+from gridsieve.system.children import die_with, flush_output, reseed_numpy
 
 # Imported before the forks, so that the workers share their code.
 _Config = ControllerConfig | PlantConfig | MonitorConfig
@@ -47,6 +47,8 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
             kernel.unshare_places()
         gc.enable()
         config.run(birth, plan.shared)
+        if child.customized:
+            flush_output()
         while True:
             signal.pause()  # an exit costs a millisecond, which a later phase may still need
     except BaseException as error:

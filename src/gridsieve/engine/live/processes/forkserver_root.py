@@ -10,6 +10,7 @@ import pickle
 import signal
 import sys
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -17,10 +18,10 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
-from gridsieve.plugins import data, opens
-from gridsieve.plugins.hosts import keep
+from gridsieve.plugins import imports, opens
+from gridsieve.plugins.hosts import RESTART_CHECKS, keep
 from gridsieve.plugins.identity import output_noter
-from gridsieve.records.raw import FOLDER, OPENED, OUTPUTS
+from gridsieve.records.raw import FOLDER, OUTPUTS
 from gridsieve.system import kernel, processes, threads
 from gridsieve.system.children import die_with
 
@@ -53,9 +54,15 @@ def _start(launcher: int, planned: int) -> None:
     with open(planned, "rb") as file:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path
-    if plan.named or plan.named_folders:
-        outputs, opened = (Path(plan.shared.folder, FOLDER, name) for name in (OUTPUTS, OPENED))
-        opens.watch(output_noter(plan.named, outputs), data.noter(plan.named_folders, opened))
+    outputs = Path(plan.shared.folder, FOLDER, OUTPUTS)
+    watchers = [output_noter(plan.named, outputs)] if plan.named else []
+    if plan.reads:
+        RESTART_CHECKS.append(plan.reads.require_first_modules)
+        imports.watch(plan.reads.imported)
+        watchers += [plan.reads.in_folders(plan.named_folders)] if plan.named_folders else []
+        if plan.home:
+            opens.watch_code(partial(plan.reads.ran, plan.home))
+    opens.watch(*watchers)
     for scenario in plan.scenarios:
         with suppress(Exception):  # each worker reports its own failure
             if not plugins.share(scenario.control.policy):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.worker import Shared
+from gridsieve.plugins.data import Reads
 from gridsieve.scenario.model import Event, Program, Scenario
 
 
@@ -42,6 +43,8 @@ class Plan(NamedTuple):
     wait_s: float = 0.0  # for an FMU to terminate
     named: Mapping[str, list[str]] = {}  # the paths of each word that a rejoin compares
     named_folders: Mapping[str, str] = {}  # whose data the hosts compare
+    home: str = ""  # the folder of the first plug-in, if they compare its code
+    reads: Reads | None = None  # if there are plug-ins
     files: Sequence[str] = ()  # of plug-ins in Python
     waits: bool = True  # else time is strict
     reloads: bool = False  # it is, and controllers load a policy's file for themselves
