@@ -91,6 +91,7 @@ class Reads(NamedTuple):
                 raise SimulatorError(f"{one.path} has changed since the run began")
 
     def _add(self, note: _Note) -> None:
+        self.notes.parent.mkdir(exist_ok=True)
         with self.notes.open("ab", 0) as file:
             file.write(f"\n{json.dumps(note)}".encode())
 

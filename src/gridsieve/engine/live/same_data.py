@@ -3,10 +3,11 @@
 import hashlib
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.peers import Peers
-from gridsieve.errors import InputError
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import data
 from gridsieve.plugins.loading import specs
 
@@ -20,7 +21,12 @@ def settle(part: Part, peers: Peers) -> list[Version]:
     own = _read(part)
     said = peers.meet([number for version in own for number in version]).values
     versions = {one for values in said for one in zip(values[::2], values[1::2], strict=True)}
-    _require_one_each(own, versions)
+    try:
+        _require_one_each(own, versions)
+    except InputError:
+        with suppress(SimulatorError):
+            peers.meet([])  # so that none leaves before all have seen why
+        raise
     return sorted(one for one in versions if one[1] != _number(data.MISSING))  # it may be made yet
 
 
