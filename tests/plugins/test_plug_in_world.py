@@ -223,7 +223,7 @@ def test_a_part_that_ssh_starts_works_in_the_first_hosts_folder(shell, monkeypat
     (shell.folder / "home").mkdir()
     login = "import os, sys; os.chdir('home'); os.execlp('sh', 'sh', '-c', sys.argv[-1])"
     (shell.folder / "login.py").write_text(login)
-    (shell.folder / "near.py").touch()
+    (shell.folder / "near.py").write_text("X = 1")
     top = "import importlib, sys; sys.path.insert(0, '.'); near = importlib.import_module('near')"
     write(shell, top, "open('small.toml').close()")
     hosts = "--hosts", "127.0.0.1,127.0.0.2", "--spread", "--port", free_port()
