@@ -35,3 +35,16 @@ The same method, for f4d450b2. The machine was slower for both commits.
 
 Tarnvale held all promises in every run, with a median of 1 round to isolation, and shows no cost.
 **The squall does: about 9% more CPU, and two of three runs were inconclusive.** The floor missed rounds in just those two, so the machine had a part. But every new run was worse than every old one. Which change costs it has not been traced.
+
+## That cost did not repeat
+
+Five more pairs of the squall, with 17ba6a9f, which has the same ramp limit and memory.
+
+| | 8f5c3ec1 | 17ba6a9f |
+|---|---|---|
+| µs | 130, 119, 104, 119, 102 | 121, 98.3, 95.2, 103, 102 |
+| % of rounds missed | 9.48, 4.52, 1.47, 4.15, 1.24 | 4.56, 1.23, 0.76, 1.24, 1.35 |
+| median rounds to isolation | 3, 2, 2, 3, 1.5 | 2, 2, 1, 1, 2 |
+| conclusive runs | 4 | 4 |
+
+The first run of each was inconclusive. In those the machine's CPUs waited 5.5 and 1.8 s for their host, and in all others under 0.3 s. So I had read too much into three pairs.

@@ -8,4 +8,6 @@ A model that tested the connectors edited a module that its policy imports in `_
 
 **Test.** `test_and_one_that_imports_a_module_in_a_method`.
 
-**Open** for a module that is first imported after `__init__`, and for one that a program's script imports. The xfail is that test's case `steer`.
+**The same mistake** let a restarted program import an edited module from beside its script, and a virtual run load an edited plug-in for a later island. Such modules now count as files of the program, and a virtual run keeps its plug-ins' text. The tests are the file's last two.
+
+**Open** for a plug-in's module that is first imported after `__init__`. The xfail is that test's case `steer`.

@@ -1,5 +1,7 @@
 """One run tests one version of the user's code, whatever is saved or built meanwhile."""
 
+import sys
+
 import pytest
 
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 320
@@ -96,3 +98,26 @@ def test_a_module_that_each_load_generates_is_no_edit(shell):
     for name, text in {"mine.py": making + POLICY, "gains.py": "", "weights": ""}.items():
         (shell.folder / name).write_text(text)
     shell(*RUN[:-1], 80, *EARLY_CRASH, "--policy", "mine.py:Mine")
+
+
+def test_a_later_island_of_a_virtual_run_gets_the_first_version(shell):
+    head = "from gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
+    edit = "  def steer(self, *a): open('b.py', 'w').close(); return super().steer(*a)"
+    (shell.folder / "a.py").write_text(head + edit)
+    (shell.folder / "b.py").write_text(head + "  pass")
+    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
+    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
+    shell(*RUN[:-1], 80, "--engine", "virtual", "--workers", 1)
+    assert not (shell.folder / "b.py").read_text()
+
+
+def test_no_restart_runs_another_version_of_a_scripts_module(shell):
+    (shell.folder / "gains.py").write_text("X = 1")
+    (shell.folder / "fw.py").write_text(
+        "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
+        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
+        "    if round == '5': open('gains.py', 'ab', 0).write(b'0')\n"
+    )
+    program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
+    said = shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", "virtual", expect=3).stderr
+    assert "gains.py has changed since" in said

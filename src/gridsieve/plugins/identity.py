@@ -10,7 +10,7 @@ from glob import glob
 from pathlib import Path
 
 from gridsieve.errors import SimulatorError
-from gridsieve.plugins import opens
+from gridsieve.plugins import imports, opens
 from gridsieve.plugins.loading import files, specs
 from gridsieve.scenario.model import Scenario
 
@@ -72,7 +72,7 @@ def _versions(paths: Iterable[str]) -> set[tuple[int, ...]]:
 
 
 def named_paths(scenario: Scenario) -> dict[str, list[str]]:
-    found = {word: [word] for word in _program_paths(scenario)}
+    found = {word: [word] for word in program_paths(scenario)}
     if folders := places(scenario):
         for word in _option_words(scenario):
             found[word] = [os.path.join(folder, word) for folder in folders]
@@ -88,24 +88,28 @@ class Stamps:
     @classmethod
     def of_programs(cls, scenario: Scenario) -> "Stamps":
         """Any other file in a command may be its output."""
-        scripts = filter(_CODE.search, _program_paths(scenario))
+        scripts = filter(_CODE.search, program_paths(scenario))
         return cls({*(program.command[0] for program in scenario.programs), *scripts})
 
-    def require(self, only: list[str] | None = None) -> None:
+    def require(self) -> None:
         for path, (version, digest) in self._stamps.items():
-            is_touched = (only is None or path in only) and _versions([path]) != version
-            if is_touched and file_digests([path]) != digest:
+            if _versions([path]) != version and file_digests([path]) != digest:
                 raise SimulatorError(f"{os.path.realpath(path)} has changed since the run began")
 
 
 def program_digests(scenario: Scenario) -> dict[str, str]:
     """Of each file that a program's command names."""
-    return file_digests(_program_paths(scenario))
+    return file_digests(program_paths(scenario))
 
 
-def _program_paths(scenario: Scenario) -> list[str]:
+def program_paths(scenario: Scenario) -> list[str]:
+    """With the modules that a Python script imports from beside itself."""
     words = {word for program in scenario.programs for word in program.command}
-    return sorted(filter(os.path.isabs, words))
+    paths = set(filter(os.path.isabs, words))
+    for script in [Path(one) for one in paths if one.endswith(".py") and os.path.isfile(one)]:
+        modules = imports.local_imports(script, str(script.parent)).values()
+        paths |= {str(one) for one in modules if one.is_relative_to(script.parent)}
+    return sorted(paths)
 
 
 def named_data(scenario: Scenario) -> list[str]:

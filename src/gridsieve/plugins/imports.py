@@ -45,14 +45,14 @@ def _installed_in(folder: Path) -> set[Path]:
     return {folder / file for package in found for file in package.files or ()}
 
 
-def local_imports(file: Path) -> dict[str, Path]:
+def local_imports(file: Path, *folders: str) -> dict[str, Path]:
     """The local modules that import statements reach from a file, also in its functions.
 
     Code that edits the path may not have done so yet, so the folders around it are searched too.
     """
     found: dict[str, Path] = {}
     waiting: list[tuple[Path, str | None]] = [(file, None)]
-    around: list[str] = []
+    around = list(folders)
     while waiting:
         path, package = waiting.pop()
         around += _folders_around(path, tree := _parsed(path))

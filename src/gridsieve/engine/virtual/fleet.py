@@ -60,6 +60,7 @@ def run(
     name = hashlib.sha256(msgspec.msgpack.encode([files, mark])).hexdigest()
     mark = msgspec.structs.replace(mark, run=log.run_id(name).hex())
     foreign = bool(plugins.specs(scenario) or scenario.programs) and build is tap is None
+    sources = [Path(file).resolve() for file in plugins.files(scenario) if file.endswith(".py")]
     job = Job(
         scenario,
         split(scenario),
@@ -73,6 +74,7 @@ def run(
         build,
         tap,
         Stamps.of_programs(scenario),
+        tuple((path, path.read_bytes()) for path in sources if path.is_file()),
     )
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))

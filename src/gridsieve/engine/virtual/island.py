@@ -61,6 +61,7 @@ class Job:
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
     builds: Stamps | None = None
+    texts: tuple[tuple[Path, bytes], ...] = ()  # of the plug-ins, as the run began
 
 
 @contextmanager

@@ -19,6 +19,7 @@ from typing import Any, TypeAlias
 from gridsieve import plugins
 from gridsieve.engine.virtual.island import GivenUp, Job, Watcher, log_failure, run_island
 from gridsieve.engine.virtual.world import NODES, PLANT_INDEX
+from gridsieve.plugins.loading import KEPT
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import workers as pools
 from gridsieve.system.children import Child, ending, flush_output, portable
@@ -51,6 +52,7 @@ class _Worker:
 def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # one for the whole group is the parent's
     pools.spare_pages()
+    KEPT.update({path: partial(bytes, text) for path, text in job.texts})
     if os.isatty(0):
         sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
     watcher = _Reporter(pipe, _cell(stop), _cell(position))

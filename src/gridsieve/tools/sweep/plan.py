@@ -19,7 +19,14 @@ from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import data as plug_in_data
-from gridsieve.plugins.identity import file_digests, named_data, places, program_digests, words_in
+from gridsieve.plugins.identity import (
+    file_digests,
+    named_data,
+    places,
+    program_digests,
+    program_paths,
+    words_in,
+)
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain
@@ -149,7 +156,7 @@ class SweepPlan:
         finally:
             self._inputs.check()
         sources = {file: self._plug_ins[file] for file in plugins.files(scenario)}
-        words = {word for program in scenario.programs for word in program.command}
+        words = set(program_paths(scenario))
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
         modules = {name: one for file in sources for name, one in self._imports[file].items()}
         named = named_data(scenario)
