@@ -1,11 +1,11 @@
-"""A host among others: how it joins the run, stays in touch, and hands over its log."""
+"""A host among others: how it joins the run, and stays in touch while it lasts."""
 
 import asyncio
 import math
 import os
 import re
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from hashlib import blake2b
@@ -16,9 +16,9 @@ import msgspec
 
 from gridsieve.engine.cluster import asking
 from gridsieve.engine.cluster import saved as parts
-from gridsieve.engine.cluster.backup import Backup, follow, keep_second_copy, send_lacking
+from gridsieve.engine.cluster.backup import Backup, follow, keep_second_copy
 from gridsieve.engine.cluster.client import Caller, Client, Pool
-from gridsieve.engine.cluster.collector import Collector
+from gridsieve.engine.cluster.handover import Handover
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.joining import ASKING_S, Joining, NewRunCalled, Outset
 from gridsieve.engine.cluster.lookout import Lookout
@@ -28,16 +28,13 @@ from gridsieve.engine.cluster.messages import (
     Abandon,
     Answer,
     Done,
-    Farewell,
     Glances,
     Hello,
-    Leave,
     Listen,
     Look,
     Meet,
     Obey,
     Refused,
-    Relieve,
     Request,
     Status,
     Welcome,
@@ -111,8 +108,7 @@ class Cluster(Peers):
         self._error: OSError | None = None  # of saving
         self._stage = 0
         self._backup: Backup | None = None
-        self._collector: Collector | None = None
-        self._last_word = Relieve(judged=False) if part.host else Farewell()
+        self._handover: Handover | None = None
         self._news = Newsroom()
         self._glancer = Glancer(part.scenario)
         self._ended = self._closed = self._listens = self._is_spare = False
@@ -316,127 +312,40 @@ class Cluster(Peers):
         return [Failed(0, text, superseded=True)]
 
     def finish(self, leaving: bool) -> list[int] | None:
-        """Host 0 awaits the others. Those serve their logs until it has done, and keep them."""
-        part, interrupts = self._part, self._interrupts
+        self._handover = Handover(
+            self._loop,
+            self._part,
+            self._caller,
+            self._pool,
+            self._server,
+            self._held,
+            self._news,
+            self._interrupts,
+            self._until_release,
+            self._save,
+            self._take_out,
+            self._note,
+        )
         if leaving:
-            if self._leave():
-                self._save(left=bool(part.host))
-            elif interrupts.interrupted:
-                raise SimulatorError(self._not_collected())
-            return None if part.host else []
+            self._handover.leave(self.is_backed_up)
+            return None if self._part.host else []
         if self._file.saved is not None:
-            parts.log_stores(self._held, part.folder, part.host, self._file.saved)
+            parts.log_stores(self._held, self._part.folder, self._part.host, self._file.saved)
         self._ended = True
         self._save(ended=True)
-        return self._stand_by() if part.host else self._await_ends(self._news.last_heard)
-
-    def _await_ends(self, heard: Mapping[int, float]) -> list[int]:
-        book = self._dispatcher.book
-        self._collector = Collector(
-            self._loop, self._caller, self._held, lambda: book.stop, True, heard
-        )
-        ended = self._collector.await_ends(self._interrupts)
-
-        async def hear(host: int) -> None:
-            with suppress(OSError):
-                await self._pool.use(host, self._news.catch_up)
-
-        with closing(self._loop.start(each(ended, hear))) as job:
-            job.is_done(ASKING_S)
-        return ended
-
-    def _stand_by(self) -> list[int] | None:
-        """Once host 0 has been awaited in vain, the first host that answers stands in for it."""
-        server, interrupts = self._server, self._interrupts
-        while not server.await_release({0}, interrupts):
-            first = self._first_in_line()
-            if server.relieved_by:
-                deputy, word = server.relieved_by.popitem()
-                if first and not word.judged:
-                    raise SimulatorError(self._not_collected())
-                if first:
-                    self._note(f"{self._hosts.label(deputy)} has given the verdict for host 0")
-                    return None
-            elif first == self._part.host and (ended := self._stand_in()) is not None:
-                return ended
-        self._until_release.close()
-        self._save(collected=True, unjudged=True)
-        if server.await_farewell(interrupts):
-            self._save(unjudged=False)
-        return None
-
-    def _stand_in(self) -> list[int] | None:
-        """It needs most of the hosts, so only one side of a partition can. None: no need.
-
-        No part is marked as collected, so host 0 can still come back for all of them.
-        """
-        ended = self._await_ends({0: -math.inf})
-        assert self._collector is not None
-        if self._first_in_line() < self._part.host or 0 in self._server.released_by:
-            self._collector.close()
-            self._collector = None
-            return None
-        if not self._collector.wins_vote(self._server) or not self._take_out():
-            self._collector.collect(self._interrupts, logs=False)
-            raise SimulatorError(self._not_collected())
-        self._note(f"{self._hosts.label(0)} stays away, so this host gives the verdict")
-        self._last_word = Relieve(judged=True)
-        return ended
-
-    def _first_in_line(self) -> int:
-        if self._interrupts.interrupted:
-            raise SimulatorError(self._not_collected())
-        return self._loop.run(asking.first_in_line(self._caller))
+        return self._handover.finish()
 
     def has_rival(self) -> bool:
-        """A stand-in cannot tell a dead host 0 from one that is cut off, and judges by itself."""
-        if self._part.host or self._collector is None:
-            return True
-        return not self._collector.wins_vote(self._server)
+        return self._handover is None or self._handover.has_rival()
 
     def collect(self, logs: bool) -> None:
-        if self._collector is not None:
-            self._until_release.close()
-            self._collector.collect(self._interrupts, logs)
-            for host, trouble in self._collector.trouble.items():
-                label = self._hosts.label(host)
-                self._note(f"{label}: {trouble}. `gridsieve gather` can add its records later")
+        if self._handover is not None:
+            self._handover.collect(logs)
 
     def dismiss(self) -> None:
         """Until this, the others stand by for a replacement that needs their logs."""
-        if self._collector is not None:
-            self._collector.dismiss(self._last_word)
-
-    def _leave(self) -> bool:
-        """Whether host 0 has taken all that this host holds. Its backup may be leaving too."""
-        backup, headway = self._backup, time.monotonic()
-        deadline = headway + ASKING_S
-
-        def answered(_: object) -> None:
-            nonlocal headway
-            headway = time.monotonic()
-
-        async def hand_over() -> bool:
-            with suppress(OSError), Client(self._caller, 0) as client:
-                if self._part.host:
-                    await send_lacking(client, self._held, None, answered)
-                    await client.ask(Leave(), Done)
-                return True
-            return False
-
-        def is_done() -> bool:
-            return job.is_done() and (not backup or backup.idle() or time.monotonic() > deadline)
-
-        with closing(self._loop.start(hand_over())) as job:
-            self._interrupts.linger(is_done, lambda: headway)
-            return job.is_done() and job.result()
-
-    def _not_collected(self) -> str:
-        return (
-            f"{self._hosts.label(0)} has not taken the records. They are kept in "
-            f"{self._part.folder}. The same command offers them again, to host 0's command or to "
-            "`gridsieve gather --hosts`"
-        )
+        if self._handover is not None:
+            self._handover.dismiss()
 
     def close(self) -> None:
         with self._saving:
@@ -499,7 +408,7 @@ class Cluster(Peers):
         return Glances(msgspec.msgpack.encode(found))
 
     def _welcome(self, host: int, request: Status) -> Welcome:
-        collector, terms = self._collector, self._terms
+        handover, terms = self._handover, self._terms
         return Welcome(
             origin=self._origin,
             started=terms is not None,
@@ -508,7 +417,7 @@ class Cluster(Peers):
             round=math.inf if self._ended else self._dispatcher.round(),
             due=self._dispatcher.position() or math.inf,
             stop=self._dispatcher.book.stop,
-            gathering=collector is not None and host in collector.trouble,
+            gathering=handover is not None and handover.wants_logs_of(host),
             posted=self._dispatcher.posted(request.event) if request.event else None,
             headway=self._interrupts.headway,
         )
