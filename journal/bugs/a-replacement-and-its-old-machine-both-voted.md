@@ -11,3 +11,9 @@ A model that tested several hosts parted host 0 from hosts 1 and 2, and started 
 **What failed.** My first form went by the empty disk alone. A model that tested it restarted the replacement once, and got both verdicts again. The part's file now says that its disk came in late.
 
 **Test.** `test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority`.
+
+## The mark never cleared
+
+A model that tested that mend found its cost. A disk stayed marked as late for the rest of the run. So if its host restarted at any later time, while one of three hosts was lost, the run was inconclusive.
+
+What lets a replacement vote is that enough hosts have heard of it, and a restart does not undo that. The mark is now cleared as soon as they have. The test is `test_a_replacement_that_has_met_the_others_backs_host_0_after_a_restart_too`.

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from live_rigs import CUT_OFF, ENDLESS, scenario, wait_for
 
+from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import operator
 from gridsieve.records import log
 
@@ -141,3 +142,19 @@ def test_a_replacement_backs_host_0_only_if_its_old_machine_can_have_no_majority
     operator.stop(first.out)
     first.ends(0, 3)
     assert first.manifest["contested"] != has_met
+
+
+def test_a_replacement_that_has_met_the_others_backs_host_0_after_a_restart_too(part, write):
+    write(scenario(ENDLESS))
+    first, second, third = (part(at, 3, "--wait", 9) for at in range(3))
+    third.says("started")
+    second.kill(first)
+    shutil.rmtree(second.out)
+    (spare := part(1, 3, "--wait", 9)).says("started")
+    wait_for(lambda: (saved := PartFile(spare.out / "host-1").saved) and not saved.is_spare)
+    third.kill(first)
+    spare.kill(first)
+    part(1, 3, "--wait", 9).says("started")
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert not first.manifest["contested"]

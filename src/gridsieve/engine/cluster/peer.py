@@ -118,6 +118,7 @@ class Cluster(Peers):
         part, saved = self._part, self._file.saved
         if saved is not None:
             self._terms, self._origin, self._ended = saved.terms, saved.origin, saved.ended
+            self._is_spare = saved.is_spare
             dispatcher.book.add_stop(saved.stop)
         self._pool = Pool(self._loop, self._caller)
         self._relay = Relay(self._caller, dispatcher)
@@ -274,9 +275,15 @@ class Cluster(Peers):
                 heard = sum(self._dispatcher.book.has_answered(at, question) for at in others[1:])
             return 2 * (len(others) - heard) > len(self._part.names)
 
-        self._is_spare = self._file.saved is None or self._file.saved.is_spare
+        async def rule_it_out() -> None:
+            await until(self._dispatcher.changed, lambda: not may_have_a_twin())
+            self._is_spare = False
+            await asyncio.to_thread(self._save)
+
+        self._is_spare |= self._file.saved is None
         if self._part.host and self._is_spare:
             self._server.may_have_a_twin = may_have_a_twin
+            self._start(rule_it_out(), self._exits)
         self._interrupts.until(lambda: self._relay.has_heard(others, question), self._part.wait_s)
 
     def require_another(self) -> None:
@@ -433,7 +440,8 @@ class Cluster(Peers):
         with self._saving:
             try:
                 if not self._closed:
-                    self._file.change(stop=self._dispatcher.book.stop, **changes)
+                    stop = self._dispatcher.book.stop
+                    self._file.change(stop=stop, is_spare=self._is_spare, **changes)
             except OSError as error:
                 self._error = error
 

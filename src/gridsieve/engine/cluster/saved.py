@@ -58,7 +58,7 @@ class Saved(msgspec.Struct):
     origin: Out = Out()  # host 0's
     incarnation: int = 0  # the last that ran on this disk
     left: bool = False  # it was told to end while the run went on, and host 0 took its log
-    is_spare: bool = False  # this disk came into the run after round 0, and another may run on
+    is_spare: bool = False  # it came in after round 0, and its old machine may still win a vote
 
     @property
     def run(self) -> str:
