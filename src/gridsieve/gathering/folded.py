@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.records import packing
-from gridsieve.records.observations import Behind, Isolated, Observation, Overrun, SlowSync
+from gridsieve.records.observations import Behind, Observation, Overrun, Retold, SlowSync
 from gridsieve.records.segment import Segment
 from gridsieve.system.rounds import NEVER
 
@@ -29,7 +29,7 @@ class Folded:
         def is_done(seen: Observation) -> bool:
             if isinstance(seen, SlowSync):
                 return seen.until < horizons.get(seen.node, NEVER)
-            return isinstance(seen, Behind | Overrun | Isolated)
+            return isinstance(seen, Behind | Overrun | Retold)
 
         taken, rest = [], []
         for one in outlines.telling:

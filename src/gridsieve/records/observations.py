@@ -226,9 +226,6 @@ class Note(Seen, frozen=True):
     text: str
 
 
-# The launcher acts on these, and does not log them as they are.
-
-
 class Isolated(OfNode, frozen=True):
     subject: str
     reason: str
@@ -249,6 +246,12 @@ class Mishap(Seen, frozen=True):
     peer: int | None = None  # a host
     planned: bool = False  # it is an event of the scenario, and its kind is the event's ``do``
     ordinal: int = 0  # how many planned ones before it are the same in all of the above
+
+
+Retold = Isolated | Marked | Mishap  # news that is logged, since host 0 may miss it
+
+
+# The launcher acts on these, and does not log them as they are.
 
 
 class Contact(Seen, frozen=True):

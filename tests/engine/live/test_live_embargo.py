@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from operator import itemgetter
 from subprocess import TimeoutExpired
 
 import pytest
@@ -27,6 +28,24 @@ OrderBook.has_a_stop = lambda *_: True
 """
 
 
+def brief_cut(at):
+    return {"at": at, "until": at + 20, "do": "cut", "nodes": ["isle-1/3"]}
+
+
+def assert_told(run, feed, fault):
+    """The feed has the fault and each mark of the tables once, and each link's marks in order."""
+    lines = [json.loads(line) for line in feed.read_text().splitlines()]
+    link = itemgetter("observer", "subject")
+    marks = sorted((one for one in lines if one["type"] == "mark"), key=link)
+    rows = sorted(run.rows("verdicts"), key=link)
+    last = {(*link(one), one["round"]): one["mark"] for one in marks}  # as the table has them
+    assert [*last.items()] == [((*link(row), row["round"]), row["verdict"]) for row in rows]
+    assert len({(*link(one), one["round"], one["mark"], one["reason"]) for one in marks}) == len(
+        marks
+    )
+    assert [one["round"] for one in lines if one.get("kind") == fault["do"]] == [fault["at"]]
+
+
 def test_news_waits_until_the_segment_with_its_round_is_backed_up():
     embargo, note = Embargo(), Note(30, "other news")
     isolated, broken = Isolated(30, "i/0", "i/1", "wrong result"), Broken(60, "", "i", "safe", "")
@@ -37,6 +56,18 @@ def test_news_waits_until_the_segment_with_its_round_is_backed_up():
     assert embargo.release(lambda key: key.number <= 0) == []
     assert embargo.release(lambda key: key.number <= 1) == [isolated]
     assert embargo.release(lambda key: True) == [broken] and not embargo
+
+
+def test_an_earlier_starts_news_comes_first_and_is_never_called_unconfirmed():
+    old, new = (Isolated(round, "i/0", f"i/{round}", "wrong result") for round in (1, 3))
+    released, given_up = Embargo(), Embargo()
+    for embargo in released, given_up:
+        embargo.recall(SegmentKey(0, 0, 5), [old])
+        embargo.hold([new])
+        embargo.logged(SegmentKey(0, 2, 0), 4)
+    assert released.release(lambda key: key.incarnation == 2) == []
+    assert released.release(lambda key: True) == [old, new]
+    assert [note.round for note in given_up.give_up()] == [3]
 
 
 @pytest.mark.serial
@@ -205,7 +236,7 @@ def test_host_0_tells_what_counts_of_the_rounds_after_a_stop_that_failed(part, w
 @pytest.mark.serial
 def test_isolations_that_were_held_back_are_told_once_after_a_restart(part, write, tmp_path):
     lies = hijack(10, "isle-1/0"), hijack(300, "isle-1/1")
-    write(scenario(ENDLESS, *lies, islands=2, controllers=8))
+    write(scenario(ENDLESS, *lies, brief_cut(310), islands=2, controllers=8))
     (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
     options = {"env": {"PYTHONPATH": str(tmp_path)}}
     first, second = part(0, 2, "--feed", "feed.jsonl", **options), part(1, 2, **options)
@@ -222,11 +253,12 @@ def test_isolations_that_were_held_back_are_told_once_after_a_restart(part, writ
     lines = map(json.loads, (tmp_path / "feed.jsonl").read_text().splitlines())
     told = [(one["observer"], one["subject"]) for one in lines if one["type"] == "isolation"]
     assert sorted(told) == sorted(first.isolations())
+    assert_told(first, tmp_path / "feed.jsonl", brief_cut(310))
 
 
 @pytest.mark.serial
 def test_host_0_tells_the_isolations_of_a_host_that_ended_without_a_backup(part, write, tmp_path):
-    write(scenario(100, hijack(30, "isle-1/0"), islands=2))
+    write(scenario(100, hijack(30, "isle-1/0"), brief_cut(60), islands=2))
     code = (
         "from gridsieve.engine.cluster.peer import Cluster\nCluster.backup_has = lambda *_: False"
     )
@@ -235,3 +267,4 @@ def test_host_0_tells_the_isolations_of_a_host_that_ended_without_a_backup(part,
     part(1, 2, env={"PYTHONPATH": str(tmp_path)})
     first.ends(0)
     assert (tmp_path / "feed.jsonl").read_text().count('"isolation"') == len(first.isolations()) > 0
+    assert_told(first, tmp_path / "feed.jsonl", brief_cut(60))

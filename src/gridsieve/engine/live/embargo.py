@@ -30,6 +30,10 @@ class Embargo:
             self.has_held_a_break |= isinstance(seen, Broken)
         return free
 
+    def recall(self, last: SegmentKey, news: Iterable[Observation]) -> None:
+        """That of an earlier start, which is told again before any of this one."""
+        self._logged.append((last, 0, list(news)))
+
     def logged(self, key: SegmentKey, rounds: float) -> None:
         """With this segment, the log has all records of so many rounds."""
         if len(self._logged) > 1 and not self._logged[-1][2]:  # it may have no backup for days
@@ -49,6 +53,8 @@ class Embargo:
     def give_up(self) -> list[Note]:
         """The first isolation of each node and each broken promise, in words that confirm none."""
         notes: dict[object, Note] = {}
+        while self._logged and not self._logged[0][1]:  # an earlier start may have confirmed these
+            self._logged.popleft()
         for seen in self.release(lambda _: True):
             words = f"not confirmed, as no other host has the record: in round {seen.round},"
             if isinstance(seen, Isolated):

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 from operator import attrgetter
@@ -27,7 +28,6 @@ from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.records.observations import (
     Behind,
     Broken,
-    ByKind,
     Failed,
     Isolated,
     Killed,
@@ -36,6 +36,7 @@ from gridsieve.records.observations import (
     Note,
     Observation,
     Overrun,
+    Retold,
     SlowCode,
     Thinned,
 )
@@ -74,8 +75,7 @@ class Supervision:
         self._embargo = Embargo()
         self._after_the_stop: list[tuple[str, Observation]] = []  # each with its island
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
-        self._earlier: list[Isolated] = []  # likewise, to be told again
-        self._isolations: set[Observation] = set()  # that have been told
+        self._told: set[int] = set()  # the hashes of what is not to be told again
         self._tells_of_all = part.host == 0 and not part.alone
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
@@ -85,22 +85,24 @@ class Supervision:
         self._sound = 0  # the rounds that are known to have been run before any failure
 
     def recall(self) -> None:
-        """The isolations of this host's earlier starts, which host 0 may never have heard of."""
-        entries, cut = log.index([self._part.folder]), math.inf
-        own = self._held.of_host(self._part.host)
-        for first, keys in groupby(reversed(own), attrgetter("incarnation")):
-            seen = ByKind(one for key in keys for one in entries[key].outline().observations)
-            self._earlier += (one for one in seen[Isolated] if one.round < cut)
-            cut = first
-        if self._part.host:  # its own feed may have them
-            self._isolations.update(self._earlier)
+        """The news of this host's earlier starts, which host 0 may never have heard of."""
+        entries, own = log.index([self._part.folder]), self._held.of_host(self._part.host)
+        lives = [list(keys) for _, keys in groupby(own, attrgetter("incarnation"))]
+        cuts = [*(keys[0].incarnation for keys in lives), math.inf]
+        for keys, cut in zip(lives, cuts[1:], strict=True):
+            seen = (one for key in keys for one in entries[key].outline().observations)
+            news = [one for one in seen if isinstance(one, Retold) and one.round < cut]
+            self._embargo.recall(keys[-1], news)
+            if self._part.host:  # its own feed may have them
+                self._told.update(map(hash, news))
 
     def record(self, running: Running, startup: Startup) -> bool:
         """Log the run to its end. Returns whether it goes on without this host."""
         part, (_, group, recorder) = self._part, running
         self._lag = startup.lag
         if group.clock.first:
-            self._unshared.append(Mishap(group.clock.first, part.host, "restart"))
+            restart = Mishap(group.clock.first, part.host, "restart")
+            self._unshared += self._logged(recorder, [restart])
         try:
             self._watch(running, startup)
             startup.advise(math.inf)
@@ -164,8 +166,15 @@ class Supervision:
             time.sleep(_LOOK_S)
 
     def _take(self, running: Running, rounds: int) -> None:
-        self._unshared += self._bulletin.due(rounds, running.group.clock.first)
-        self._unshared += self._bulletin.marks(running.recorder.take(running.group))
+        _, group, recorder = running
+        self._unshared += self._logged(recorder, self._bulletin.due(rounds, group.clock.first))
+        self._unshared += self._logged(recorder, self._bulletin.marks(recorder.take(group)))
+
+    def _logged(self, recorder: Recorder, news: Iterable[Retold]) -> list[Retold]:
+        news = list(news)
+        if not self._part.alone:
+            recorder.add(*news)
+        return news
 
     def _watch(self, running: Running, startup: Startup) -> None:
         """Until the run's end, or until something ends this host's part of it."""
@@ -269,7 +278,7 @@ class Supervision:
         recorder = running.recorder
         shown, self._unshared = self._unshared, []
         observed = running.group.spool.take_observations()
-        shown += self._bulletin.faults(observed)
+        shown += self._logged(recorder, self._bulletin.faults(observed))
         for seen in (*observed, *self._peers.successor(), *self._judge.news()):
             match seen:
                 case Failed(superseded=True):
@@ -293,10 +302,9 @@ class Supervision:
                     shown.append(seen)
                 case _:
                     recorder.add(seen)
-        if (self._to_thin or self._earlier) and self._peers.is_backed_up():
+        if self._to_thin and self._peers.is_backed_up():
             recorder.add(*self._to_thin)
-            shown += self._earlier
-            self._to_thin, self._earlier = [], []
+            self._to_thin = []
         if not self._part.alone:
             shown = self._embargo.hold(shown)
         shown += self._embargo.release(self._peers.backup_has)
@@ -325,15 +333,16 @@ class Supervision:
         """Only all the logs say where a stop has ended a cell, and what a host still holds back."""
         run, lives = found.info, found.course.history.incarnations.values()
         if self._tells_of_all:
-            self._tell([*ByKind(one for life in lives for one in life.observations)[Isolated]])
+            seen = (one for life in lives for one in life.observations if isinstance(one, Retold))
+            self._tell(sorted(seen, key=attrgetter("round")))
         ends, held = run.island_rounds, self._after_the_stop
         self._tell([seen for island, seen in held if seen.round < ends.get(island, run.rounds_run)])
         self._progress.wait()
 
     def _tell(self, news: list[Observation]) -> None:
-        news = [one for one in news if not (isinstance(one, Isolated) and one in self._isolations)]
+        news = [one for one in news if not (isinstance(one, Retold) and hash(one) in self._told)]
         if self._tells_of_all:
-            self._isolations.update(one for one in news if isinstance(one, Isolated))
+            self._told.update(hash(one) for one in news if isinstance(one, Retold))
         self._progress.news(news)
         for seen in news:
             self._show(seen)
