@@ -6,4 +6,11 @@ It came with [the fix for slow restarts](restart-on-a-slow-disk-is-inconclusive.
 A last start that has been opening its store for over 10 rounds when the run ends is now a `slow_sync`, which the verdict lists.
 
 The test is `test_a_restart_that_never_ends_is_excused_only_by_its_disk`.
-The witness is still the node's own note that it began to open the store, so a hang in the store's code would pass for a slow disk. A slow restart that does end still shows only in the crash's `until`.
+A slow restart that does end still shows only in the crash's `until`.
+
+## A hang in the store's own code passed for a slow disk
+
+The only witness was the node's note that it had begun to open its store. That code takes no lock and never sleeps, so it can hang only by computing, and a wait for a disk uses no CPU time.
+Opening now has the second of CPU time that any round has. The kernel then ends the process, which is a failure of the simulator. `test_a_restart_that_computes_for_ever_is_no_slow_disk` runs both worlds.
+
+A note around each call to the disk would need no budget, but would log several times as much for each restart. The cost of the budget is that a hang passes if the run ends within that second.

@@ -24,6 +24,16 @@ def slow(*words):
 os.eventfd_write = slow
 """
 
+# A restarted controller never gets its store open.
+STUCK_STORE = """
+import time
+from gridsieve.records.files import RealFile
+def replace(*_):
+    while True:
+        {}
+RealFile.replace = replace
+"""
+
 # A restarted controller loses its core once it has read the round in which it is back.
 PREEMPTED_WHEN_READY = """
 import time
@@ -111,6 +121,19 @@ def test_time_waits_for_restarts_that_take_longer_than_their_period(start, write
     run.ends(0)
     assert sorted(row["round"] for row in run.rows("events")) == [*range(30, 150, 20)]
     assert run.rounds_of(A) & set(range(40, 130))
+
+
+@pytest.mark.parametrize(("hang", "status"), [("time.sleep(1)", 0), ("pass", 3)])
+def test_a_restart_that_computes_for_ever_is_no_slow_disk(start, write, patched, hang, status):
+    crash = {"at": 60, "until": 80, "do": "crash", "nodes": [A], "disk": "empty"}
+    write(scenario(ENDLESS, crash))
+    run = start("out", "--open-ended", env=patched(STUCK_STORE.format(hang)))
+    if status:
+        run.says(f"{A} ended in round")
+    else:
+        run.reach(300)
+        operator.stop(run.out)
+    run.ends(status)
 
 
 def test_a_roll_call_lasts_while_processes_keep_answering(start, write, patched):
