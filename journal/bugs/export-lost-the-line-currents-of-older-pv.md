@@ -2,7 +2,11 @@
 
 A model that tested the upgrade found this, which [making PV a constant power](pv-was-a-fixed-current.md) had caused. Line currents come from stepping the plant again, and today's plant no longer gave the readings of a folder of 0.4.0.
 
-Without dynamics, the PV is now given the current that the run recorded. That needs neither the old rule nor the folder's version.
-With dynamics the current moves within a round, and is not recorded so finely. Such an older folder's line currents stay null while the PV works, which is an expected failure.
+The first mend gave the PV the current that the run had recorded. That failed with dynamics, where the current moves within a round. It also missed a twin: a battery's limit had changed too, so its last rounds were null.
 
-The test is `test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents`, on a folder that 8f5c3ec1 wrote.
+What the old plant obeyed is recorded, though: both limits, in the `equipment` table. Such an island is now stepped twice, with today's rules and with plain converters under those limits. A round takes its currents from whichever gives its readings.
+The folder's format cannot choose between them, since an old log that is gathered today gets today's. The cost is that second plant.
+
+Of six small folders of 0.4.0 with PV, a battery or both, four had null currents, and now none has. One of six new ones has a null round, before and after.
+
+The test is `test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents`, on three folders that 0.4.0 wrote.

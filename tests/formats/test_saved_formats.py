@@ -124,10 +124,7 @@ def test_a_folder_of_format_1_that_has_lost_a_file_keeps_its_verdict(shell):
     assert kept == (HERE / "run-1/summary.json").read_bytes()
 
 
-_NO_LOOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PV has no loop today")
-
-
-@pytest.mark.parametrize("name", ["pv-3", pytest.param("pv-dynamics-3", marks=_NO_LOOP)])
+@pytest.mark.parametrize("name", ["pv-3", "pv-dynamics-3", "pv-battery-3"])
 def test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents(tmp_path, name):
     export(HERE / name, tmp_path)
     assert not pq.read_table(tmp_path / "readings.parquet")["current_pu"].null_count

@@ -25,6 +25,7 @@ from gridsieve.tools.export.columns import TEXT, batch, numbers, read, words
 from gridsieve.tools.export.readings import ripples
 
 _SAME_VOLTAGE = 4 * STEP  # the recorded setpoints and readings are rounded
+_LIMITS = "min_share", "max_share"
 
 SCHEMA = pa.schema(
     {
@@ -49,11 +50,16 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
         for line in lines_at(island, bus)
     ]
     near, far = np.array([*((node, -1) for node in range(size)), *taps]).T
-    plant = None if island.plant or case.settings.rig else _Replay(case)
+    plants = [] if island.plant or case.settings.rig else [_Replay(case, [])]
+    equipped = [at for at, bus in enumerate(island.converters) if bus.mppt or bus.capacity_kwh]
+    if plants and equipped:
+        plants.append(_Replay(case, equipped))
     for chunk in read(Setting(case)):
         new, rounds = chunk.new, chunk.rounds[chunk.new]
         blank = np.full((len(rounds), len(taps)), np.nan)
-        lines = blank if plant is None else plant.line_currents(chunk)
+        lines = blank
+        for plant in plants:
+            lines = np.where(np.isnan(lines), plant.line_currents(chunk), lines)
         flags = (np.hstack([flag[new], blank]) for flag in (chunk.at_floor, chunk.at_ceiling))
         columns = [
             tables.numbers(np.repeat(rounds * case.settings.round_ms / 1000, len(near))),
@@ -68,14 +74,15 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
 
 
 class _Replay:
-    """Without dynamics, PV gives its recorded current, whatever rule the run's plant had for it."""
+    """The ``plain`` converters take their recorded limits as currents.
 
-    def __init__(self, case: Case) -> None:
-        island = deepcopy(case.island)
-        tracking = [at for at, bus in enumerate(island.converters) if bus.mppt]
-        self._solar = [] if island.dynamics else tracking
-        for at in self._solar:
-            island.converters[at].mppt = None
+    So did all PV and batteries up to 0.4.0, whose limits followed other rules than today's.
+    """
+
+    def __init__(self, case: Case, plain: list[int]) -> None:
+        island, self._plain = deepcopy(case.island), plain
+        for at in plain:
+            island.converters[at].mppt = island.converters[at].capacity_kwh = None
         self._model = (DynamicModel if island.dynamics else StaticModel)(case.settings, island)
         self._plant = Plant(case.settings, island, self._model)
         self._in_step = True  # its sensors have drawn their noise as often as the run's
@@ -92,9 +99,8 @@ class _Replay:
             schedule.advance(chunk.start + row)
             if recorded[row]:
                 setpoints[:] = followed[row]
-                for at in self._solar:
-                    given = float(chunk.share[new][row, at])
-                    schedule.min_share[at] = schedule.max_share[at] = given
+                for at in self._plain:
+                    schedule.narrow(at, *(float(chunk.equipment[x][new][row, at]) for x in _LIMITS))
             plant.step(chunk.start + row)
             found[row] = np.frombuffer(b"".join(buffers))
         in_step = np.logical_and.accumulate(ran & self._in_step)[:, None]
