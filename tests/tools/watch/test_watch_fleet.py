@@ -14,7 +14,7 @@ from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.records import log
 from gridsieve.records.info import Cell
 from gridsieve.records.observations import Behind, Broken
-from gridsieve.records.raw import ROW_SIZE
+from gridsieve.records.raw import ROW_SIZE, Notes
 from gridsieve.records.segment import Host, Rows, Segment, SegmentKey, Start
 from gridsieve.scenario import from_dict, read_event
 from gridsieve.tools.watch.fleet import FleetView
@@ -216,6 +216,30 @@ def test_each_island_is_shown_in_the_round_of_its_own_cell():
     news = fleet.news("i-1", "")
     assert [item.node[:3] for item in news["items"]] == ["i-1", "i-0"]
     assert (news["cells"][0].words, news["tiles"][0].words) == ("sends nothing", "6 silent")
+
+
+@pytest.mark.parametrize("fate", ["backed up", "judged", "lost"])
+def test_a_hosts_breaks_and_marks_wait_for_its_backup_or_the_verdict(fate):
+    scenario = from_dict(SCENARIO)
+    hosts = [Host("h0", scenario.islands[0].nodes, ["i"]), Host("h1", [], [])]
+    first, second = (Segment(SegmentKey(0, 0, at), 80 + at, backed_up=60) for at in (0, 1))
+    first.start = Start(engine="live", hosts=hosts, cells=[Cell([0]), Cell([1])])
+    first.observations = [Broken(70, "i/2", "i", "caught", "it never did")]
+    Notes(lambda line: first.notes.append((0, line))).verdict(60, 0, 1, "hijacked", "a lie", 0)
+    fleet = FleetView(scenario)
+
+    def shown():
+        return {item.kind for item in fleet.news("i", "")["items"]} - {"event"}
+
+    fleet.take([first])
+    assert not shown()
+    second.backed_up = 80 if fate == "backed up" else 60
+    second.end = "finished" if fate == "judged" else None
+    fleet.take([second])
+    if fate != "backed up":
+        assert not shown()
+        fleet.settle()
+    assert shown() == (set() if fate == "lost" else {"incident", "hijacked"})
 
 
 def test_a_broken_promise_heads_the_feed_once():

@@ -1,8 +1,9 @@
 """What the page knows of a run that is going on, kept up from the segments of its log."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Set
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
@@ -20,6 +21,15 @@ from gridsieve.tools.watch.island import IslandView, Item
 _MOST_ITEMS: Final = 80  # of one kind
 
 
+class _Mark(NamedTuple):
+    round: int
+    island: int
+    note: list[Any]
+
+
+_Finding = Broken | _Mark
+
+
 class FleetView:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
@@ -30,6 +40,8 @@ class FleetView:
         self._ended = False  # on host 0
         self._items: list[Item] = []  # the feed
         self._broken: dict[tuple[str, str], Item] = {}  # by island and promise; they head the feed
+        self._held: dict[int, list[_Finding]] = {}  # by host
+        self._closed: set[int] = set()  # the hosts whose logs have ended
         self._islands = [IslandView(island, scenario, self._items) for island in scenario.islands]
         self._named = {island.name: island for island in self._islands}
         self._cells = [CellView(Cell([]), [*range(len(self._islands))], [], scenario.round_ms)]
@@ -40,7 +52,7 @@ class FleetView:
     def take(self, segments: list[Segment], sending: Set[int] = frozenset()) -> None:
         """``sending`` are the hosts of which segments have come just now, however old."""
         logged = {name: cell.logged for name, cell in self._cell_of.items()}
-        notes: dict[int, list[list[Any]]] = defaultdict(list)
+        safe: list[_Finding] = []
         injected = {one.id: one for segment in segments for one in segment.injected}
         if new := injected.keys() - self._injected:  # each host reports each
             self._injected |= new
@@ -51,10 +63,6 @@ class FleetView:
                 self._divide(segment.start)
             self._cell_on.get(segment.key.host, self._cells[0]).take(segment)
             self._ended |= segment.end is not None and segment.key.host == 0
-            for seen in ByKind(segment.observations)[Broken]:
-                words = f"{seen.promise} is broken: {seen.words}"
-                item = Item(seen.round, "incident", seen.node or seen.island, words)
-                self._broken.setdefault((seen.island, seen.promise), item)
             for rows in segment.rows:
                 if rows.node == PLANT:
                     self._islands[rows.island].take_plant(rows.data)
@@ -63,10 +71,13 @@ class FleetView:
                 self._islands[ran.island].ran(ran)
             for excursion in glance.excursions:
                 self._islands[excursion.island].excursions.append(excursion)
-            for number, note in glance.marks:
-                notes[number].append(msgspec.json.decode(note))
-        self._advance(notes, sending)
+            safe += self._release(glance)
+        self._advance(safe, sending)
         self._announce(logged)
+
+    def settle(self) -> None:
+        """The verdict has been given, on the last rounds of each host that has ended too."""
+        self._advance([one for host in self._closed for one in self._held.pop(host, [])], set())
 
     def news(self, shown: str, drawn: str) -> dict[str, Any]:
         """The whole fleet at a glance, and one island in full."""
@@ -108,7 +119,27 @@ class FleetView:
             self._cell_of |= dict.fromkeys(islands, view)
             self._cell_on |= dict.fromkeys(cell.hosts, view)
 
-    def _advance(self, notes: dict[int, list[list[Any]]], sending: Set[int]) -> None:
+    def _release(self, glance: Glance) -> list[_Finding]:
+        """As on the terminal, a host's marks and breaks wait until its backup has their rounds."""
+        host, is_alone = glance.key.host, self._start is None or len(self._start.hosts) == 1
+        held: list[_Finding] = [*self._held.get(host, []), *ByKind(glance.observations)[Broken]]
+        for number, line in glance.marks:
+            note = msgspec.json.decode(line)
+            held.append(_Mark(note[0], number, note))
+        (self._closed.add if glance.end else self._closed.discard)(host)
+        until = math.inf if is_alone else glance.backed_up
+        self._held[host] = [one for one in held if one.round >= until]
+        return [one for one in held if one.round < until]
+
+    def _advance(self, findings: list[_Finding], sending: Set[int]) -> None:
+        notes: dict[int, list[list[Any]]] = defaultdict(list)
+        for seen in findings:
+            if isinstance(seen, Broken):
+                words = f"{seen.promise} is broken: {seen.words}"
+                item = Item(seen.round, "incident", seen.node or seen.island, words)
+                self._broken.setdefault((seen.island, seen.promise), item)
+            else:
+                notes[seen.island].append(seen.note)
         now_s = max(cell.logged_s for cell in self._cells)
         for cell in self._cells:
             before = cell.round

@@ -86,6 +86,8 @@ class PageServer:
         """Hear the run out, and then wait until each open page has heard it too."""
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             self._ending = msgspec.json.decode(line, type=Ending)
+            if self._fleet is not None:
+                self._fleet.settle()
             self._announce()
         self._closing = True
         self._announce()
