@@ -11,7 +11,7 @@ from gridsieve.gathering.history import History
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.records import log
 from gridsieve.records.info import Cell, Pace
-from gridsieve.records.observations import DiskFound
+from gridsieve.records.observations import Broken, DiskFound
 from gridsieve.records.segment import Segment, SegmentKey
 
 
@@ -21,6 +21,13 @@ def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp
     info = gathered(tmp_path, host(0, range(50), end="asked") + away)
     assert info.rounds_run == 50
     assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
+
+
+@pytest.mark.parametrize(("at", "rounds"), [(49, 50), (50, 100), (70, 100)])
+def test_a_stop_takes_back_no_break_that_a_host_may_have_announced(tmp_path, at, rounds):
+    away = host(1)
+    away[-1].observations = [Broken(at, "isle/b", "isle", "range", "it left the range")]
+    assert gathered(tmp_path, host(0, range(50), end="asked") + away).rounds_run == rounds
 
 
 def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
