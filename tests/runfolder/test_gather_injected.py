@@ -8,6 +8,7 @@ from log_rigs import gathered, injected, life, pair, rows, save
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, orders, raw
+from gridsieve.records.mark import Mark
 from gridsieve.records.observations import OrderPosted, OrdersRead
 from gridsieve.records.orders import Copy, EventName, Numbered
 from gridsieve.scenario.model import Event
@@ -139,3 +140,23 @@ def test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed(tmp_
     orders.append(tmp_path, RUN, [Copy(trip)])
     gathered(tmp_path, first + second)
     assert listed(tmp_path) == ([trip.event] if read == 34 else [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have been confirmed")
+def test_nor_is_one_of_which_inject_had_said_that_it_may_still_happen(tmp_path):
+    first, second = (life(SCENARIO, host, range(100), hosts=2) for host in range(2))
+    trip = injected(Event(at=30, until=35, do="trip", nodes=["isle/a"]))
+    for own in first, second:
+        obey(own[1], 0, trip, 40)
+    gathered(tmp_path, first + second)
+    assert listed(tmp_path) == []
+
+
+@pytest.mark.parametrize(("hole", "known"), [(1, False), (2, True), (3, False)])
+def test_a_hole_in_which_no_event_was_obeyed_hides_no_hijack(tmp_path, hole, known):
+    segments = life(SCENARIO, 0, range(100))
+    segments[0].start.mark = Mark(run=RUN)
+    obey(segments[1], 0, injected(hijack(30, "isle/a")), 30)
+    segments[-1].injected, segments[-1].numbered = segments[1].injected, segments[1].numbered
+    del segments[hole]
+    assert gathered(tmp_path, segments).every_event == known

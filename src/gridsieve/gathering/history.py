@@ -323,9 +323,10 @@ class History:
         slowest = max(cells, key=lambda cell: cell.slowdown)
         seen = ByKind(one for life in lives for one in life.observations)
         # While a host has no log of some rounds, it may have run them in a start that is not known.
-        lasted = (own for own in lives if virtual or own.rounds == self.end(own.host))
-        whole = {own.host for own in lasted if own.whole}
-        whole -= {own.host for own in lives if own.first_round}
+        lasted = [own for own in lives if virtual or own.rounds == self.end(own.host)]
+        restarted = {own.host for own in lives if own.first_round}
+        whole = {own.host for own in lasted if own.whole} - restarted
+        informed = {own.host for own in lasted if own.whole or self._has_orders(own)} - restarted
         complete = bool(hosts) and whole == set(hosts)
         complete &= not self._overruns  # the logs hold rows that the tables do not
         return RunInfo(
@@ -351,7 +352,7 @@ class History:
             failed_round=min(self._failed_rounds + self._unlisted_rounds, default=None),
             unbegun=self._unbegun(),
             unlisted_round=min(self._unlisted_rounds, default=None),
-            every_event=not virtual and len(set(hosts) - whole) < start.event_disks,
+            every_event=not virtual and len(set(hosts) - informed) < start.event_disks,
             hosts=[
                 HostRecord(
                     **msgspec.structs.asdict(host),
@@ -366,6 +367,14 @@ class History:
                 for at, host in enumerate(start.hosts)
             ],
         )
+
+    def _has_orders(self, life: Incarnation) -> bool:
+        """Whether its holes hide no injected event, nor when that was obeyed.
+
+        The last segment repeats the events, in the releases that have a mark.
+        """
+        posted = {one.order for one in ByKind(life.observations)[OrderPosted]}
+        return bool(life.end and self.start and self.start.mark) and posted >= {*self.agenda.orders}
 
     def _last_to_end(self, cells: list[Cell], round_ms: float) -> list[Incarnation]:
         """By the wall clock, since each cell has rounds of its own."""
