@@ -63,13 +63,22 @@ def drawn_plan(draw):
     )
 
 
-def played(plan, segments, folder, index):
-    return followed(plan, [one for one in segments if one.key.host == index], folder, index)
+def played(plan, segments, folders, is_spread):
+    """Each host logs what its judge orders. The hosts of one cell have each other's logs too."""
+    hosts = [Host(folder, plan, index) for index, folder in enumerate(folders)]
+    for segment in sorted(segments, key=lambda one: one.rounds):
+        own = hosts[segment.key.host]
+        segment.observations += [one for one in own.findings if isinstance(one, Thinned)]
+        own.findings.clear()
+        own.take(log.encode("a run", segment))
+        if is_spread:
+            hosts[1 - own.index].log.append(own.frames[-1])
+    return hosts
 
 
-def followed(plan, segments, folder, index=0):
+def followed(plan, segments, folder):
     """The host, once it has logged these and whatever its judge has ordered."""
-    host = Host(folder, plan, index)
+    host = Host(folder, plan)
     for segment in segments:
         segment.observations += [one for one in host.findings if isinstance(one, Thinned)]
         host.findings.clear()
@@ -88,19 +97,49 @@ def results(folder):
     return {path.read_bytes() for name in ("summary*", "report*") for path in folder.glob(name)}
 
 
+def spread_and_stopped(plan, segments, draw):
+    """Each host runs some controllers of the other's island. Host 1 may miss the stop."""
+    kept, end = draw.randrange(1, 5), draw.randrange(3000, ROUNDS, 100)
+    logs = [[one for one in segments if one.key.host == at] for at in (0, 1)]
+    nodes = [one.nodes for one in plan.islands]
+    hosts = [
+        Machine(f"h{at}", sorted(nodes[at][:kept] + nodes[1 - at][kept:]), [name])
+        for at, name in enumerate(ISLANDS)
+    ]
+
+    def home(island, node):
+        return island if node < kept else 1 - island
+
+    for pair in zip(*logs, strict=True):
+        rows, stores = pair[0].rows + pair[1].rows, pair[0].stores + pair[1].stores
+        for at, one in enumerate(pair):
+            one.rows = [own for own in rows if home(own.island, own.node) == at]
+            one.stores = [own for own in stores if home(*own[:2]) == at]
+            one.start = one.start and replace(one.start, hosts=hosts)
+    for own in logs[: draw.choice([1, 2, 2])]:
+        finished, own[:] = own[-1], [one for one in own if one.rounds <= end]
+        own[-1].end, own[-1].stop_round = "asked", end
+        own[-1].start, own[-1].stores = finished.start, finished.stores
+    return logs[0] + logs[1]
+
+
+@pytest.mark.parametrize("is_spread", [False, True], ids=["apart", "spread and stopped"])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(seed, shell):
+def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(
+    seed, is_spread, shell
+):
     draw, top = random.Random(seed), shell.folder
     plan = drawn_plan(draw)
     lost_at = draw.choice([ROUNDS, ROUNDS, draw.randrange(3000, ROUNDS)])
     segments = as_live(frames_of(plan, top / "virtual", rounds=100), plan)
+    segments = spread_and_stopped(plan, segments, draw) if is_spread else segments
     segments = [one for one in segments if one.key.host == 0 or one.rounds <= lost_at]
     gather(save(top / "whole", segments), workers=1, sync=False)
     judge.save(whole := judge.judge(top / "whole", workers=1), top / "whole")
     right = answers(json.loads((top / "whole/summary.json").read_bytes()))
 
     out, verdicts = top / "run", Verdicts(workers=1, islands=draw.choice([None, []]))
-    hosts = [played(plan, segments, one, at) for at, one in enumerate([out, out / "host-1"])]
+    hosts = played(plan, segments, [out, out / "host-1"], is_spread)
     with gathering(out, verdicts):
         give_verdict(out, plan, {one.folder: one.judge for one in hosts}, verdicts, pytest.fail)
     judge.save(verdicts.on(out), out)
