@@ -11,3 +11,8 @@ That alone left the verdict `broken`: a failure of the simulator does not strike
 **Not chosen.** Dating the event to when the new start obeyed it would give a verdict in this run. But a host's last rounds die with its disk, so it may have obeyed there too, and a hit has only one start.
 
 **Test.** `test_so_is_one_that_lacks_an_event_that_began_while_it_was_away` in `tests/runfolder/test_gather_injected.py`.
+
+## The host still runs without the event (open)
+
+`test_a_host_that_lost_its_disk_gets_a_confirmed_event_back` is expected to fail where the host reaches only one that missed the event. It then hears just what it would if nothing had been injected, and the silent host were lost for good. In that world it must run, so it cannot wait in this one.
+Confirming an event only on all disks would mend it, and would let one lost host bar every `inject`.

@@ -5,6 +5,6 @@ A model that tested the core slowed the sync of an injected trip until that was 
 The launcher handed every saved event to its workers and its log. On one machine it now withdraws one that is over: no worker gets it, the log lacks it, and a further line in the file of events says so. Later events get the indexes that they have without it.
 Leaving it out at the gathering would not be safe, since an island that is behind could still have obeyed part of it.
 
-On several hosts this is open. No host knows whether another had the event in time, so it stays listed, and a measured fault says whom it reached too late.
+Several hosts [came later](an-event-that-came-too-late-was-still-listed.md).
 
-The test is `test_an_event_that_will_not_happen_is_neither_told_nor_listed`. `test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed` is expected to fail.
+The test is `test_an_event_that_will_not_happen_is_neither_told_nor_listed`.

@@ -27,6 +27,7 @@ from gridsieve.records.raw import ROW_SIZE
 from gridsieve.records.segment import Rows, Segment, SegmentKey, Start
 from gridsieve.runfolder import manifest
 from gridsieve.scenario import bursts, dumps, loads
+from gridsieve.scenario.parquet import coded_sizes
 from gridsieve.system.unpacking import inflate
 from gridsieve.system.version import build
 
@@ -206,6 +207,15 @@ def test_nor_do_those_that_it_claims_to_have_thinned(theirs, monkeypatch):
     claim_rounds(theirs, thinned={"isle": [(420, 10**8)]})
     monkeypatch.setattr(IslandJudge, "feed", feed)
     judge.judge(theirs, workers=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow shows no page's own size")
+def test_a_footer_that_understates_its_pages_is_not_believed(tmp_path):
+    pq.write_table(pa.table({"node": ["x" * 2**22]}), path := tmp_path / "t", compression="zstd")
+    size = pq.read_metadata(path).row_group(0).column(0).total_uncompressed_size
+    stated = bytes(2 * size >> shift & 127 | 128 * (shift < 21) for shift in range(0, 28, 7))
+    path.write_bytes(path.read_bytes().replace(stated, b"\x82\x80\x80\x00"))  # Thrift's 1
+    assert sum(coded_sizes(pq.ParquetFile(path), [0], [0])) >= 2**22
 
 
 def zeros():

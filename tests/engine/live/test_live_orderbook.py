@@ -147,3 +147,22 @@ def test_an_offer_holds_only_what_is_new():
     fleet.settle()
     fleet.inject(fleet.hosts[0])
     assert len(fleet.hosts[0].book.offer(1).copies) == 1
+
+
+_NO_HOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no holder answers")
+
+
+@pytest.mark.parametrize("reached", [1, pytest.param(2, marks=_NO_HOLDER)])
+def test_a_host_that_lost_its_disk_gets_a_confirmed_event_back(reached):
+    books = [OrderBook(host, 3, 1 + host) for host in range(3)]
+
+    def swap(*hosts):
+        for one, other in [*permutations(hosts)] * 3:
+            books[one].saved(books[one].unsaved())
+            books[other].take(one, books[one].offer(other))
+
+    event = books[0].add_event(Event(at=9, do="trip", nodes=["i/0"]), 0)
+    swap(0, 1)
+    books[0] = OrderBook(0, 3, 4)
+    swap(0, reached)
+    assert books[0].ready == [event]
