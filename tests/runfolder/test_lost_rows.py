@@ -175,3 +175,10 @@ def test_a_start_that_ran_on_beside_its_replacement_may_have_had_a_liar(unseen):
     run = RunInfo(engine="live", hosts=[HostRecord("h0", ["isle/a"])], every_event=True)
     run.gone = [Gone(0, 50, 75, last_moments=False, unseen=unseen)]
     assert any(60 in span for span in maybe_hijacked(run, "isle/a")) == unseen
+
+
+@pytest.mark.parametrize(("round", "failures"), [(50, ["it failed"]), (60, [])])
+def test_a_failure_of_a_start_counts_only_until_it_was_replaced(tmp_path, round, failures):
+    old = life(pair(), 0, range(75), end="interrupted")
+    old[-1].failures, old[-1].failed_round = ["it failed"], round
+    assert gathered(tmp_path, old + life(pair(), 0, range(50, 100))).failures == failures

@@ -2,6 +2,9 @@
 
 import math
 from contextlib import ExitStack, closing
+from threading import Event
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from follow_rigs import as_live, frames_of
@@ -10,18 +13,29 @@ from machine_share import free_port
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster.client import Caller
+from gridsieve.engine.cluster.client import Caller, Pool
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import Loop
-from gridsieve.engine.cluster.messages import Refused, Welcome
+from gridsieve.engine.cluster.messages import (
+    Done,
+    Leave,
+    Obey,
+    Put,
+    Refused,
+    Status,
+    Stored,
+    Welcome,
+)
 from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.concluding import give_verdict
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.launcher import gathering
+from gridsieve.engine.live.orderbook import Offer
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
 from gridsieve.records.mark import Mark
+from gridsieve.records.orders import Stop
 from gridsieve.system.interrupts import Interrupts
 
 ISLANDS = [{"name": f"isle-{at}", "controllers": 4, "degree": 3} for at in range(3)]
@@ -120,3 +134,56 @@ def test_a_host_that_had_left_gets_its_vote_back_while_host_0_still_runs(tmp_pat
         exits.enter_context(closing(Server(loop, first, held, answer)))
         asking.result()
         assert loop.run(back.votes_for(1)) == (position < math.inf)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """Two hosts, whose names lead to the addresses that were last started."""
+    named, port = ["127.0.0.1", "127.0.0.2"], free_port()
+
+    async def answer(hello, request):
+        return request if isinstance(request, Obey) else Welcome(position=math.inf)
+
+    def start(host, address):
+        named[host] = address
+        caller = Caller(Hosts(["a", "b"], host, port=port), [*named], b"s", "d", Mark(run="a run"))
+        moved = Event()
+        server = Server(loop, caller, held, answer, lambda *_: moved.set())
+        exits.callback(server.close)
+        pool = Pool(loop, caller)
+
+        def wins():
+            with closing(Collector(loop, caller, held, lambda: None, True)) as collector:
+                return collector.wins_vote(server)
+
+        def ask(*words):
+            return loop.run(pool.ask(1 - host, *words))
+
+        return SimpleNamespace(server=server, moved=moved, ask=ask, wins=wins)
+
+    with ExitStack() as exits:
+        exits.enter_context(patch.object(Hosts, "current_address_of", lambda _, at: named[at]))
+        loop = exits.enter_context(closing(Loop()))
+        held = exits.enter_context(closing(HostLog(tmp_path, 0)))
+        yield start
+
+
+def test_a_machine_that_was_replaced_gives_no_vote_and_no_stop(machines):
+    first, old, stop = machines(0, "127.0.0.1"), machines(1, "127.0.0.2"), Stop(9, "asked")
+    old.server.stop = lambda: stop
+    assert first.ask(Put([]), Stored).stop == stop
+    (new := machines(1, "127.0.0.3")).ask(Status(terms=True), Welcome)
+    assert first.moved.wait(60)
+    assert first.ask(Put([]), Stored).stop is None
+    with pytest.raises(ConnectionError):
+        old.ask(Obey(Offer(stop=stop)), Obey)
+    for machine, left in (old, set()), (new, {1}):
+        machine.ask(Leave(), Done)
+        machine.ask(Status(), Welcome)
+        assert first.server.left == left
+    new.ask(Obey(Offer(stop=stop)), Obey)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each takes the other for dead")
+def test_host_0_and_its_replacement_never_both_win_the_vote(machines):
+    assert not (machines(0, "127.0.0.1").wins() and machines(0, "127.0.0.3").wins())

@@ -186,9 +186,10 @@ class History:
     def _add(self, segment: Segment) -> None:
         own = self.incarnations[segment.key.host, segment.key.incarnation]
         cut = math.inf if own.cut is None else own.cut
-        if segment.failures:
-            round = segment.failed_round
-            self._failed_rounds.append(own.rounds if round is None else round)
+        failed = own.rounds if segment.failed_round is None else segment.failed_round
+        if segment.failures and failed <= (own.successor or NEVER):
+            self._failed_rounds.append(failed)
+            self._failures += segment.failures
         reached = int(min(max(own.rounds, segment.rounds), cut))
         if segment.key.number and segment.key in self._firsts:
             own.holes.append((own.rounds, reached))
@@ -207,7 +208,6 @@ class History:
         own.briefed = own.briefed if segment.key.number else len(own.names)
         own.heard = segment.heard or own.heard
         own.paces += [pace for pace in segment.paces if pace.round < cut]
-        self._failures += segment.failures
 
     @property
     def rounds(self) -> int:
