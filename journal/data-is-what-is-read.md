@@ -15,4 +15,12 @@ Python's audit hook notes the files. Reading `atime` would see native code too, 
 **When.** I first meant to put these files into the run's mark. But a mark is compared before any plug-in has run, and hosts may read different files, one for each node. So they meet once more after the start, and the terms keep the result for a host that rejoins on an empty disk.
 A file that one host lacks and another has read bars the start. It bars no rejoin, since a policy that looks for its saved state will have made that by then.
 
-**Cost.** One more meeting at the start of a run whose plug-ins have options, and one digest of each such file in each process that compares it.
+**Cost.** One more meeting at the start of a run whose plug-ins have options, and one digest of each such file in each process that compares it. A sweep of 12 runs that map 1 GB took 8.6 s, not 3.7. A sweep is not resumed after another command has added to a cache that its runs read.
+
+## What a tester broke
+
+A model that tested the first version found three regressions.
+
+- I took each digest as the file was opened, so 64 controllers each read a mapped table of 4 GB, and the roll call failed. Now only the launcher does.
+- Each process noted each module, and a restart parsed 29,000 lines, which lost a verdict in strict time. Now only the first notes it.
+- A rejoin was refused for a checkpoint that the run had saved. So it passes over data that is newer than the run. That lets an edit through too, as 0.4.0 did: nothing on an empty disk tells the two apart.

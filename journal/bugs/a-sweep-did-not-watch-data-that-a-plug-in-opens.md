@@ -8,4 +8,4 @@ This was a known issue of 0.4.0. A sweep that is resumed after such a file has c
 
 **Test.** `test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself`. `test_what_it_writes_and_reads_back_is_no_such_data` failed with the first mend, and passes with this one.
 
-**Open** for an edit while the sweep runs (the xfail is `test_nor_does_it_go_on_with_such_data`), for files that native code opens, and for those in other folders.
+**Open** for an edit while the sweep runs (the xfail is `test_nor_does_it_go_on_with_such_data`), for a file that the first runs lacked or made, for files that native code opens, and for those in other folders.

@@ -9,3 +9,5 @@ A model that tested the connectors wrote 1,992 lines to such a log. A live run k
 **Test.** `test_a_log_that_the_top_level_opens_gets_every_line`.
 
 A node that crashes still loses its buffer, as any killed process does.
+
+**Open** for the log of a class's module, and for one in mode `"w"` that several virtual workers each open. The xfails follow that test. A header that the top level writes is repeated by each trial load.

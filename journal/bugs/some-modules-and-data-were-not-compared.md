@@ -7,9 +7,10 @@ A model that tested the connectors edited a module that its policy loads with `i
 **Fix.** A key counts as a word if it has a dot or a slash. Hosts note each module of the user's as it is imported or run, and compare those after the start. The tests are `test_the_mark_has_data_that_is_named_by_a_key` and `test_hosts_compare_modules_that_no_import_statement_names`.
 
 **What failed.** I first had a trial load add the modules among the file's globals to the run's mark. Another model got past that with an import in `__init__`, and with one whose module no global holds. It also found that a part which `ssh` starts makes no trial load, so it was refused for the very same files.
-The mark now has only the modules that the text names. A module that the run itself has written is left out, as is one in a `.cache` folder, since generated code differs between hosts.
+That part now makes one. I had taken those modules out of the mark instead, and a third model showed that native ones that are loaded by path then went unseen. It also ruled that my replacement of their test was weaker, so that is back.
+A module that the run itself has written is left out, since generated code differs between hosts.
 
 **A folder that an option names** was not compared either. It is just as often for output, or is the working folder, so its digest would refuse sound runs. Hosts now compare [what their plug-ins have read](../data-is-what-is-read.md) from it.
 The tests are `test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin` and the next. They replace an xfail that asked for the folder in the run's mark, and ask instead for the refusal that the mark is for.
 
-**Open** for a file in it that native code opens, or that is first opened in a later round. The xfail is `test_nor_is_there_a_verdict_if_they_read_it_only_later`.
+**Open** for a file in it that native code opens, or that is first opened in a later round. The xfail is `test_nor_is_there_a_verdict_if_they_read_it_only_later`. A rejoin also takes data that is newer than the run for its output, as that test's second case shows.

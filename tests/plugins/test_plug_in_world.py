@@ -160,6 +160,29 @@ def test_a_log_that_the_top_level_opens_gets_every_line(shell, engine):
     assert sorted((shell.folder / "log").read_text().split()) == list("012345")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker loads the file")
+def test_so_does_one_that_it_empties_beside_other_workers(shell):
+    write(shell, "LOG = open('log', 'w')", "print(site.name, file=LOG)")
+    island = '[[island]]\nname = "{}"\ncontrollers = 3\n'
+    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
+    shell(*RUN, "--engine", "virtual", "--workers", 2)
+    assert len((shell.folder / "log").read_text().split()) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's load finds its logs")
+def test_and_that_of_a_class(shell):
+    with (shell.folder / "log").open("a") as log:
+
+        class Logs(Average):
+            def __init__(self, site, options):
+                super().__init__(site, options)
+                print(site.name, file=log)
+
+        scenario = gridsieve.load(shell.folder / "small.toml", policy=Logs, rounds=5)
+        gridsieve.run(scenario, engine="virtual")
+    assert len((shell.folder / "log").read_text().split()) == 6
+
+
 def test_a_sweep_keeps_no_lock_between_its_runs(shell):
     top = "import fcntl; LOCK = open('lock', 'a'); fcntl.flock(LOCK, fcntl.LOCK_EX)"
     write(shell, top + "; LOADER = os.getpid()", "assert LOADER == os.getpid()")
@@ -286,6 +309,26 @@ def marks_before_and_after_an_edit(shell, file, *options):
         shell(*RUN, "--engine", "virtual", "--rounds", 5, "--out", out, *options)
         marks.append(replace(mark_of(shell.folder / out), run=""))
     return marks
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "sys.path.insert(0, '.'); gains = importlib.import_module('gains')",
+        "gains = util.module_from_spec(util.spec_from_file_location('gains', 'gains.py'))",
+    ],
+    ids=["name", "path"],
+)
+def test_the_mark_has_a_module_that_no_import_statement_names(shell, how):
+    write(shell, f"import importlib, sys; from importlib import util; {how}")
+    assert difference(*marks_before_and_after_an_edit(shell, "gains.py"))
+
+
+def test_but_not_one_that_the_file_generates(shell):
+    made = "made = util.module_from_spec(util.spec_from_file_location('made', 'made.py'))"
+    making = "open('made.py', 'wb', 0).write(b'%d' % os.getpid())"
+    write(shell, f"from importlib import util; {making}; {made}")
+    assert not difference(*marks_before_and_after_an_edit(shell, "other"))
 
 
 def test_the_mark_has_data_that_is_named_by_a_key(shell):

@@ -138,13 +138,13 @@ def reached(file: str | Path) -> dict[str, Path]:
 
 
 def digests(named: Iterable[str]) -> dict[str, str]:
-    """Of each spec's file and the local modules that its text names, whatever folder it is in."""
+    """Of each spec's file and the local modules that it imports, whatever folder it is in."""
     found: dict[str, str] = {}
     for spec in named:
         name, file = Path(spec).name, Path(spec.rpartition(":")[0])
         if file.is_file():  # a class has none, and a missing one is refused by whoever loads it
             namesakes = found.get(name, "").encode()
-            code = b"".join(map(Path.read_bytes, [file, *imports.local_imports(file).values()]))
+            code = b"".join(map(Path.read_bytes, [file, *reached(file).values()]))
             found[name] = hashlib.sha256(namesakes + code).hexdigest()
     return found
 

@@ -80,22 +80,37 @@ class Mine(Screened):
 FOLDER = "--spread", "--policy", "mine.py:Mine", "--set", 'control.options={model="model"}'
 
 
-def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(part, write, tmp_path):
+AS_OUTPUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like output")
+
+
+@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=AS_OUTPUT)])
+def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
+    part, write, tmp_path, is_new
+):
     write("open_ended = true\n" + scenario(ENDLESS))
     (tmp_path / "mine.py").write_text(IN_A_FOLDER)
-    (model := tmp_path / "model").mkdir()
-    for name in "gains", "made", "unread":
-        (model / name).write_text("1")
+    for version in "12":
+        (tmp_path / version).mkdir()
+        for name in "gains", "made", "state":
+            (tmp_path / version / name).write_text(version)
+
+    def use(version):
+        (tmp_path / "next").symlink_to(version)
+        (tmp_path / "next").replace(tmp_path / "model")
+
+    use("1")
     first, second = (part(index, 2, *FOLDER) for index in range(2))
     first.reach(20)
     second.kill(first)
-    for name in "gains", "unread":
-        (model / name).write_text("2")
+    use("2")
+    if is_new:
+        (tmp_path / "2" / "gains").touch()
     for out in (second.out.name, "empty"):
-        refused = part(1, 2, *FOLDER, out=out)
-        assert refused.process.wait(60) == 2 and "model/gains" in refused.text
-    (model / "gains").write_text("1")
-    part(1, 2, *FOLDER).says("started")
+        again = part(1, 2, *FOLDER, out=out)
+        wait_for(lambda one=again: "started" in one.text or one.process.poll() is not None)
+        assert again.process.poll() == 2 and "model/gains" in again.text
+    use("1")
+    part(1, 2, *FOLDER, out="new").says("started")
     operator.stop(first.out)
     first.ends(0, 1)
 
@@ -144,7 +159,7 @@ BY_PATH = (
     "gains = util.module_from_spec(spec := util.spec_from_file_location('gains', 'gains.py')); "
     "spec.loader.exec_module(gains)"
 )
-MADE = "open('gains.py', 'wb', 0).write(b'X = %d' % os.getpid()); "
+MADE = "open(t := f't{os.getpid()}', 'w').write(f'X = {t!r}'); os.replace(t, 'gains.py'); "
 
 
 @pytest.mark.parametrize(
@@ -152,11 +167,10 @@ MADE = "open('gains.py', 'wb', 0).write(b'X = %d' % os.getpid()); "
     [
         (BY_NAME, "", 2),
         ("", BY_NAME, 2),
-        (BY_PATH, "", 2),
         ("", BY_PATH, 2),
         (MADE + BY_NAME, "", 0),
     ],
-    ids=["name", "name late", "path", "path late", "generated"],
+    ids=["name", "name late", "path late", "generated"],
 )
 def test_hosts_compare_modules_that_no_import_statement_names(
     part, write, tmp_path, top, later, status

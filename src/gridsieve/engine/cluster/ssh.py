@@ -23,6 +23,7 @@ from typing import IO
 
 import msgspec
 
+from gridsieve import plugins
 from gridsieve.engine.cluster.hosts import Hosts, is_local
 from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.progress import Silent
@@ -224,6 +225,7 @@ def main() -> None:
             if config.scenario is None:
                 commands.collect(out, hosts, None, secret=secret, run=config.run)
             else:
+                plugins.try_out(config.scenario, plugins.specs)  # for the modules of its mark
                 verdicts = Verdicts()
                 commands.run(
                     config.scenario,

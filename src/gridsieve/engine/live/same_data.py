@@ -1,11 +1,12 @@
 """All hosts' plug-ins must have read the same modules, and the same data in named folders."""
 
 import hashlib
+import math
 import os
 from collections.abc import Iterable
 from contextlib import suppress
 
-from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.peers import Peers
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import data
@@ -30,13 +31,13 @@ def settle(part: Part, peers: Peers) -> list[Version]:
     return sorted(one for one in versions if one[1] != _number(data.MISSING))  # it may be made yet
 
 
-def require(part: Part, settled: list[Version]) -> None:
-    if settled:
-        _require_one_each(_read(part), settled)
+def require(part: Part, terms: Terms) -> None:
+    if terms.data:
+        _require_one_each(_read(part, terms.started_unix), terms.data)
 
 
-def _read(part: Part) -> dict[Version, str]:
-    found = part.reads.digests().items()
+def _read(part: Part, run_began: float = math.inf) -> dict[Version, str]:
+    found = part.reads.digests(run_began).items()
     return {(_number(name), _number(one)): name for name, one in found if one != data.OUTPUT}
 
 

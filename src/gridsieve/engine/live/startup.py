@@ -88,6 +88,7 @@ class Startup:
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         configs = Configs(part, joined.nonce, ports, past.left if past else None)
         found = survey(part.folder, list(self._nodes), joined.last_start) if terms else []
+        part.reads.since = time.time()
         group = ProcessGroup(part, configs, sockets, self._dispatcher.brief(configs), terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
@@ -105,7 +106,7 @@ class Startup:
             first = due = 0
         else:
             self._call_roll(group, WARM)
-            same_data.require(part, terms.data)
+            same_data.require(part, terms)
             slowdown, past = part.slowdown or 1.0, self._with_cells_lag(past)
             epoch, due = joined.epoch, math.ceil(self._due(REJOINING_LEAD_S)) + 1
             first = past.first_round(due, found)
