@@ -4,9 +4,6 @@ import pytest
 from control_rig import Rig
 
 TOLERANCE = 0.01 + 2 * 0.005  # of `agreement`, with both ammeters' error
-WANDERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the law counts on a new sample in most rounds"
-)
 
 
 class Bursts:
@@ -25,7 +22,7 @@ class Bursts:
             self._plant.step(owed)
 
 
-@pytest.mark.parametrize("every", [5, pytest.param(10, marks=WANDERS)])
+@pytest.mark.parametrize("every", [5, 10])
 def test_true_shares_agree_though_the_plant_runs_in_only_some_rounds(every):
     rig = Rig(8, isle={"droop": 0.02})
     shares, rig.plant = rig.plant.share, Bursts(rig.plant, every)

@@ -35,11 +35,13 @@ class GainSchedule:
         self._gauge = Gauge(site.make)
         self._error = 0.0  # of its share: a running mean
         self._steered_at: i64 = NEVER
+        self._sensed_at: i64 = NEVER
 
     def adjust(self, own: Own, message: Message) -> None:
         self._compare_with_neighbors(own, message)
         self._spare_the_small(message)
         self._allow_for_noise(message)
+        self._pace_the_pull(message)
         self._pace_the_lift(own, message)
 
     def _compare_with_neighbors(self, own: Own, message: Message) -> None:
@@ -86,6 +88,14 @@ class GainSchedule:
             message.room_down = message.room_up = error
         if not is_limited(message):  # with no lift to anchor the voltage, noise must not move it
             message.discount = max(message.discount, 1.0 - message.lift)
+
+    def _pace_the_pull(self, message: Message) -> None:
+        """A move closes half of an error, and up to three quarters where samples are rare."""
+        missed, self._sensed_at = message.sensed_at - self._sensed_at - 1, message.sensed_at
+        if 0 < missed <= TIMELY_ROUNDS and not is_limited(message):
+            pace = 1.0 + float(missed) / (2.0 * TIMELY_ROUNDS) / self._gains.boost
+            error = clip(message.last_share - message.share, message.room_down, message.room_up)
+            message.room_down = message.room_up = pace * error
 
     def _pace_the_lift(self, own: Own, message: Message) -> None:
         """The lift keeps pace with what it serves.
