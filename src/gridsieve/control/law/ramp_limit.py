@@ -1,8 +1,8 @@
 """Messages alone make a converter shed load only as fast as the others' filters can follow.
 
 A filter trails a moving grid by that move over its converter's impedance, and liars choose when the
-grid moves. So haste needs a cause that the node has sensed itself: a jump of its voltage or share,
-or a swell that quickly takes its load. Taking on load need only be too slow to pass for a jump.
+grid moves. So haste needs a cause that the node has sensed itself: the grid has pushed it along its
+droop line. Taking on load overloads no other converter, and need only come without a leap.
 """
 
 from typing import Final, final
@@ -25,10 +25,8 @@ from gridsieve.control.params import (
 from gridsieve.control.site import Site
 
 _TRAIL_SHARE: Final = 1.5 * MARGIN  # of a filter's two; the rest is for the ammeter's error
-_JUMP_VOLTAGE: Final = MARGIN
-_JUMP_SHARE: Final = 2.0 * STRIDE_SHARE
-_HASTE_ROUNDS: Final = RANGE_WINDOW_ROUNDS - FLOOD_ROUNDS  # it ends before the island is quiet
-_SWELL_ROUNDS: Final = 3 * TIMELY_ROUNDS  # longer than a bus may be outside its limits
+_JOINED_ROUNDS: Final = RANGE_WINDOW_ROUNDS - FLOOD_ROUNDS  # it ends before the island is quiet
+_PUSHED_ROUNDS: Final = 3 * TIMELY_ROUNDS  # longer than a bus may be outside its limits
 
 
 @final
@@ -38,20 +36,20 @@ class RampLimit:
         self._gains, self._droop = site.make.gains, site.make.droop
         impedance = min([grid.impedances[node] for node in range(grid.converters)])
         self._shedding = _TRAIL_SHARE * impedance
-        self._taking = min(_JUMP_VOLTAGE, _JUMP_SHARE * grid.impedances[site.index]) / 2.0
-        self._voltage = self._share = 0.0  # so a start counts as a jump
-        self._relief = 0.0  # by how much the grid has lately risen against its setpoint
+        self._taking = min(MARGIN / 2.0, STRIDE_SHARE * grid.impedances[site.index])
+        self._voltage = self._share = 0.0
+        self._push = 0.0  # by how much the grid has lately moved against its setpoint
         self._free_until: i64 = NEVER
 
     def applies(self, round: i64, voltage: float, share: float) -> bool:
-        """Take this round's sample. Liars can cause a relief, so that frees it only briefly."""
+        """Take this round's sample. Liars can cause a push, so that frees it only briefly."""
         rise, fall = voltage - self._voltage, self._share - share
         self._voltage, self._share = voltage, share
-        self._relief += between(rise, 0.0, self._droop * fall) - self._relief / TIMELY_ROUNDS
-        if abs(rise) > _JUMP_VOLTAGE or abs(fall) > _JUMP_SHARE:
-            self._free_until = round + _HASTE_ROUNDS
-        elif abs(self._relief) > STRIDE_SHARE * self._grid.droop and self._relief * share > 0.0:
-            self._free_until = max(self._free_until, round + _SWELL_ROUNDS)
+        self._push += between(rise, 0.0, self._droop * fall) - self._push / TIMELY_ROUNDS
+        if self._free_until == NEVER:
+            self._free_until = round + _JOINED_ROUNDS
+        if abs(self._push) > STRIDE_SHARE * self._grid.droop:
+            self._free_until = max(self._free_until, round + _PUSHED_ROUNDS)
         return round >= self._free_until
 
     def slow(self, message: Message) -> None:
