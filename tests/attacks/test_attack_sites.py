@@ -183,7 +183,6 @@ MISSES = {
     "one that reads low there": "neither the droop line nor an idle line contradicts it",
     "a swell after much small news": "the bus has no turn left in which to sign that it is high",
     "a false full disk, witnessed": "the shift leaves almost none of the tolerance",
-    "a majority keeps causing jumps": "each one lifts the ramp limit until the next",
     "a minority swings the mean": "no healthy node witnesses the voltages that flip",
     "a minority's actuators ramp": "they are a load that never rests, and the board is old",
     "a minority tilts the voltages": "the offsets are old while the tilt grows",
@@ -210,9 +209,6 @@ def test_a_dead_sensor_at_night_leaves_only_the_mean_off(sensor, seed):
     assert trial.promises["safe"] == "held"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an end that two false readings proved is kept"
-)
 def test_range_holds_once_a_sensor_beside_a_liar_is_mended():
     buses = {"g": bus(76, -5)} | dict.fromkeys("Xabc", bus(20, -4.5, **FULL, **EMPTY))
     events = (
@@ -224,7 +220,6 @@ def test_range_holds_once_a_sensor_beside_a_liar_is_mended():
     assert attempt(gridsieve.build(tables)).promises["range"] != "broken"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ramp limit holds the others")
 def test_a_load_that_dips_and_returns_overloads_no_stiff_converter():
     site = Path(__file__).with_name("a-load-dips-and-returns.toml")
     done = gridsieve.run(site, engine="virtual", workers=1, report=False)

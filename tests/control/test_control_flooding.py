@@ -346,3 +346,12 @@ def test_the_doubts_of_an_equivocator_count_in_neither_order():
     plain, doubting = (rig.reading("a", rig.round, 1.0, 0.5, d, TURNS_AHEAD) for d in ("", "b"))
     hand_in(rig, "ab", plain, doubting)
     assert [rig.run(3)[name].controller.links.doubts.opponents for name in "bc"] == [{}, {}]
+
+
+@pytest.mark.parametrize("restart", range(100, 130, 6))
+def test_a_node_signs_within_a_turn_of_its_restart_and_then_with_every_heartbeat(restart):
+    rig = Rig(4).run(restart)
+    rig.start("a")
+    flooding = rig.run(rig.grid.turn_rounds + 1)["a"].controller.links.flooding
+    assert flooding.mine.date >= restart
+    assert all(rig.round - flooding.mine.date <= HEARTBEAT_ROUNDS for _ in rig.each(250))

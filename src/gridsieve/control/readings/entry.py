@@ -24,6 +24,7 @@ class Entry:
         self.excluded = False  # the latter
         self.hijacked = False  # by that, or by this node's own proof
         self.disputed = False  # the far end of one of its lines contradicts it
+        self.repeats = False  # its node, being left out, has signed an old sample under a new date
         self.counted = False
         self.two_faced = False  # it signed two readings for its last turn
 
