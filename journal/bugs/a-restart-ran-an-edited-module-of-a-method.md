@@ -8,6 +8,9 @@ A model that tested the connectors edited a module that its policy imports in `_
 
 **Test.** `test_and_one_that_imports_a_module_in_a_method`.
 
-**The same mistake** let a restarted program import an edited module from beside its script, and a virtual run load an edited plug-in for a later island. Such modules now count as files of the program, and a virtual run keeps its plug-ins' text. The tests are the file's last two.
+**The same mistake** let a restarted program import an edited module from beside its script, and a virtual run load an edited plug-in for a later island. Such modules now count as files of the program, and a virtual run keeps its plug-ins' text. The tests are `test_a_later_island_of_a_virtual_run_gets_the_first_version` and the next.
 
 **Open** for a plug-in's module that is first imported after `__init__`. The xfail is that test's case `steer`.
+A model that tested these fixes also got edits past `python -m`, a script without `.py`, a module in another folder, and a module of a later island's plug-in. Those have no test.
+
+**Cost.** A script that rewrites its own module with other bytes at each start now ends the run at a restart, if that module was there before the run. I kept the fix, since a false pass is worse. The xfail is `test_but_a_script_may_generate_its_module_at_each_start`.

@@ -121,3 +121,15 @@ def test_no_restart_runs_another_version_of_a_scripts_module(shell):
     program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
     said = shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", "virtual", expect=3).stderr
     assert "gains.py has changed since" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an edit")
+def test_but_a_script_may_generate_its_module_at_each_start(shell):
+    (shell.folder / "gains.py").write_text("X = 1")
+    (shell.folder / "fw.py").write_text(
+        "open('gains.py', 'ab', 0).write(b'#')\n"
+        "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
+        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
+    )
+    program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
+    shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", "virtual")
