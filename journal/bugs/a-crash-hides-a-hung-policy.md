@@ -19,7 +19,15 @@ The built-in controller gets no `Unfinished` before its budget is spent. Seen fr
 
 **What no rule can find.** `test_two_worlds_differ_only_after_their_node_is_gone` runs two policies that sleep for two rounds, in strict time and in time that waits. One would then return, and a third run shows that it holds. The other never would.
 Both are killed at that point, so they have done just the same, and both runs give 0. A program's wait can outlive its node, but a policy dies with it.
-A host that fails also takes its log's last moments with it, and with them an `Unfinished` that was no older.
+
+Status 3 for both is no way out. `test_a_run_is_held_unless_a_policy_hung_as_its_node_was_lost` kills a node, or its whole host, at the first line of a round. In one world the policy is prompt, and in the other it would never have returned.
+A rule that gave the second 3 would take the verdict from a sound run with a plain kill, and from every run of a user's policy in which a host fails. The hung worlds are its expected failures.
+Between 1 and 10 rounds the choice is between two errors: a policy may take that long and still hold, so 3 there would cost a sound run its verdict.
+
+**Two ways in which more than those 10 rounds were hidden** were found by a model that read the code, and are mended.
+
+- In strict time, a hang of up to 20 rounds passed. A kill or a host's failure was dated up to 10 rounds back, to its node's last row, and the rest of the gap got the usual 10. A gap of over 10 rounds now moves no failure back. The test is `test_a_kill_takes_no_rounds_off_a_hang_in_strict_time`: 14 rounds gave status 0.
+- `Unfinished` waited for the log's next segment, up to 0.25 s, and a host that failed meanwhile took it along. It now ends a segment as soon as the launcher sees it, which looks every 50 ms. The test is `test_word_of_a_hang_leaves_its_host_at_once`. A host whose launcher stalls before it dies still [loses its last moments](rows-die-with-a-host-and-the-run-holds.md).
 
 **Not built:**
 

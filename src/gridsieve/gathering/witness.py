@@ -203,11 +203,11 @@ class Witness:
         return min([turn, *(until for start, until in gaps if start < first <= until)])
 
     def _after_last_row(self, node: str, logged: int, until: int | None) -> int:
-        """A gap that began well before the log ended needs a witness of its own."""
+        """A gap that began well before the log ended needs a witness of its own, for all of it."""
         end = self._rounds if until is None else min(until, self._rounds)
         gaps, seen = self._gaps.rows.get(node, []), min(end, self._gaps.end)
         start = next((first for first, stop in gaps if first < seen <= stop), logged)
-        return max(0, min(max(start, logged - TIMELY_ROUNDS), end - 1))
+        return max(0, min(logged if logged - start > TIMELY_ROUNDS else start, end - 1))
 
     def _within(self, until: int | None) -> int | None:
         return until if until is not None and until < self._rounds else None

@@ -104,18 +104,22 @@ def test_strict_time_names_one_slow_node_among_many(start, write, tmp_path):
 
 
 SERVER = """
-import os, time
-while not os.path.exists("job"): time.sleep(0.01)
+import os, sys, time
+while not os.path.exists(sys.argv[1]): time.sleep(0.01)
 while time.process_time() < 0.6: pass
 """
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like any program")
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other program")
-def test_work_that_is_left_to_a_server_is_named(start, write, tmp_path):
+@pytest.mark.parametrize(
+    ("cue", "named"), [("out/run.json", []), pytest.param("job", [A], marks=UNSEEN)]
+)
+def test_work_that_is_left_to_a_server_is_named(start, write, tmp_path, cue, named):
+    """Two worlds, in which the node does the same. In one the program works for its own reasons."""
     write(scenario(100))
-    with subprocess.Popen([sys.executable, "-c", SERVER], cwd=tmp_path) as server:
+    with subprocess.Popen([sys.executable, "-c", SERVER, cue], cwd=tmp_path) as server:
         run = start("out", *policy(tmp_path, f"if me == '{A}' and round == 40: open('job', 'w')"))
         run.process.wait(120)
         server.kill()
-    assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]
+    assert [slow["node"] for slow in run.manifest["slow_code"]] == named

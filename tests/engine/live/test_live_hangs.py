@@ -51,6 +51,18 @@ def test_a_hang_is_named_if_its_host_fails_while_time_waits_for_it(part, write, 
     assert f"{B} hangs: it never finished round 90" in first.text
 
 
+def test_word_of_a_hang_leaves_its_host_at_once(part, write, tmp_path):
+    """No other segment of that host's log does."""
+    write(scenario(100, islands=2))
+    (tmp_path / "sitecustomize.py").write_text(
+        "from gridsieve.engine.live import supervision\nsupervision.SEGMENT_S = 1000\n"
+    )
+    hangs = policy(tmp_path / "mine.py", B, 20, "time.sleep(1000)", budget_s=1000)
+    first = part(0, 2, *hangs, "--wait", 1000)
+    part(1, 2, *hangs, "--wait", 1000, env={"PYTHONPATH": str(tmp_path)})
+    await_long_round(first)
+
+
 def test_or_if_it_is_killed_from_outside(start, write, tmp_path):
     write(scenario(40))
     run = start("out", *policy(tmp_path / "mine.py", A, 35, "time.sleep(1000)", budget_s=1000))
@@ -84,3 +96,28 @@ def test_two_worlds_differ_only_after_their_node_is_gone(start, write, tmp_path,
         assert max(run.rounds_of(A)) < 34 and not run.manifest["hangs"]
         assert [row["detail"] for row in run.faults("lost", node=A)] == ["killed"]
     assert slow.summary["promises"] == hung.summary["promises"]
+
+
+def test_a_kill_takes_no_rounds_off_a_hang_in_strict_time(start, write, tmp_path):
+    write(scenario(60).replace("round_ms = 20", "round_ms = 80"))
+    code = "time.sleep(14 * 0.08); os.kill(os.getpid(), signal.SIGKILL)"
+    run = start("out", "--slowdown", 1, *policy(tmp_path / "mine.py", A, 34, code))
+    run.ends(3)
+    assert any(A in reason for reason in run.summary["inconclusive"])
+
+
+KILLS = {"node": "os.kill(os.getpid(), signal.SIGKILL)", "host": "os.killpg(0, signal.SIGKILL)"}
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a sound one")
+
+
+@pytest.mark.parametrize("rest", ["pass", pytest.param("time.sleep(1000)", marks=UNSEEN)])
+@pytest.mark.parametrize("lost", KILLS)
+def test_a_run_is_held_unless_a_policy_hung_as_its_node_was_lost(part, write, tmp_path, lost, rest):
+    """Status 3 is no way out: the sound world is a prompt policy that meets a plain failure.
+
+    A host takes its log with it, so there nobody can even know that a round had begun.
+    """
+    write(scenario(280, islands=2))
+    code = policy(tmp_path / "mine.py", B, 245, f"{KILLS[lost]}; {rest}")
+    first, _ = (part(index, 2, "--wait", 9, *code) for index in range(2))
+    first.ends(0 if rest == "pass" else 3)

@@ -250,7 +250,7 @@ def test_a_restart_reaches_from_the_last_row_and_says_what_the_disk_held():
     gaps = {A: [(300, 400)], "isle-0/2": [(200, 400)]}
     found = derive(*lives, rows=gaps, plant={"isle-0": [(301, 400), (700, 701)]})
     restarts = [(f.round, f.until, f.detail) for f in found.faults if f.kind == "restart"]
-    assert restarts == [(300, 400, "disk=keep setpoint=None notices=2"), (288, 400, "disk=keep")]
+    assert restarts == [(300, 400, "disk=keep setpoint=None notices=2"), (298, 400, "disk=keep")]
     assert spans(found, "no_plant") == [(301, 400)]
 
 

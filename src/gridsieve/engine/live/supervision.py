@@ -39,6 +39,7 @@ from gridsieve.records.observations import (
     Retold,
     SlowCode,
     Thinned,
+    Unfinished,
 )
 from gridsieve.records.orders import End
 from gridsieve.system.interrupts import Interrupts
@@ -76,6 +77,7 @@ class Supervision:
         self._after_the_stop: list[tuple[str, Observation]] = []  # each with its island
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._told: set[int] = set()  # the hashes of what is not to be told again
+        self._cut_due = math.inf  # when the log's next segment is
         self._tells_of_all = part.host == 0 and not part.alone
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
@@ -180,10 +182,10 @@ class Supervision:
         """Until the run's end, or until something ends this host's part of it."""
         part, (_, group, recorder) = self._part, running
         done, now, overdue_s = 0, time.monotonic(), 0.0
-        cut_due, pids = now + SEGMENT_S, list[float]()
+        self._cut_due, pids = now + SEGMENT_S, list[float]()
         may_hang = any(island.plant for island in part.scenario.islands)
         while self.failure is None and self._end(group) is None:
-            time.sleep(max(0.0, min(TICK_S, cut_due - time.monotonic())))
+            time.sleep(max(0.0, min(TICK_S, self._cut_due - time.monotonic())))
             looked, now, (slowest, name) = now, time.monotonic(), group.slowest()
             due = done + 1 if may_hang else int(group.clock.end)
             self._dispatcher.end_with_mates(group.mates_end())
@@ -196,8 +198,8 @@ class Supervision:
                 overdue_s += min(now - looked, SEGMENT_S)  # a freeze stops the launcher too
             rounds = min(done, math.floor(group.clock.position()) - 1)
             rounds = min(max(rounds, group.clock.first), group.clock.end)
-            if now >= cut_due:
-                cut_due = max(cut_due + SEGMENT_S, now)
+            if now >= self._cut_due:
+                self._cut_due = max(self._cut_due + SEGMENT_S, now)
                 self._take(running, rounds)
                 self._look(running)
                 self._mark_lag(running)
@@ -295,6 +297,9 @@ class Supervision:
                     recorder.add(seen)
                     text = f"round {seen.round}: {seen.node} was killed, and stays down"
                     shown.append(Note(seen.round, text))
+                case Unfinished():  # else a host that failed would hide a hang for that much longer
+                    recorder.add(seen)
+                    self._cut_due = time.monotonic()
                 case Thinned():
                     self._to_thin.append(seen)
                 case Note() | Broken() | Isolated():
