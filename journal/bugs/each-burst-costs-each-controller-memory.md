@@ -1,9 +1,28 @@
-# Each burst of a periodic event costs each controller memory (open)
+# Each burst of a periodic event costs each controller memory
 
-A model that tested 0.4.0 gave an open-ended run one `cut` with `period = 100`. Each controller took 171 MiB, not 4. The run has 10,000,000 rounds, each burst becomes an event of its own, and each controller holds all of its island's events.
+**Mended for controllers. The launcher, the plant and the judge still hold each burst once.**
 
-The check of memory took no account of that, so a run could take 14 GB unasked. It now counts 1,700 bytes for each event in each controller, by the tester's figures, and names the remedy. `test_the_memory_for_bursts_is_counted` shows that.
+A model that tested 0.4.0 gave an open-ended run one `cut` with `period = 100`. Each controller took 171 MiB, not 4. The run has 10,000,000 rounds, each burst becomes an event of its own, and each controller held all of its island's events. Each restart read and scheduled them all again.
 
-The cause is not mended, and no mend was tried. Giving a controller only the events that touch it would not do, since the named node and its neighbors need every burst. A cycle would have to stay one object in the scenario, the weather, the malware, the plant and the judge, and stored runs number their bursts.
+**Fix.** A kit keeps the first and the last of a row of evenly spaced, equal events, and a `Repeat` for those between them. Every 200 rounds the node makes the bursts that have come near, and forgets those that are over.
+The rows are found in the list of events, and not taken from the `period`, since a stored `scenario.toml` lists its bursts. So no format changed, and each burst keeps its number.
 
-The expected failure is `test_what_a_controller_is_given_does_not_grow_with_the_number_of_bursts`.
+One run each of that case with 8 controllers, in strict time on four cores of a busy machine:
+
+| | before | after |
+|---|---|---|
+| a controller's own memory | 157 to 221 MiB | 6 MiB |
+| a restart came late by | 24 rounds | 1 round |
+| the run's start | 21 s | 14 s |
+| the launcher's memory | 237 MiB | 301 MiB |
+| the judge's, and the plant's | 212 and 150 MiB | 221 and 150 MiB |
+
+Giving a controller only the events that touch it would not do, since the named node and its neighbors need every burst.
+
+The tests are in `tests/engine/test_repeats.py`. One draws cycles, crashes and pauses from a seed, and compares the checksum of every datagram with those of nodes that had all bursts at hand.
+
+**What stays.**
+
+- The scenario itself lists every burst, so the start of a run, its plant and its judge grow with them. So does a fork server, for a `crash` or a `pause`. A cycle would have to stay one object in all of these. The expected failure is `test_what_the_launcher_holds_does_not_grow_with_the_number_of_bursts`.
+- A node with a user's attack gets every event, since each burst of such an attack is an instance that watches from the start. The check of memory counts that, at 1,700 bytes for an event.
+- A liar keeps three numbers for each burst that it has told.

@@ -28,13 +28,19 @@ class Step(NamedTuple):
     disks: list[tuple[str, int]]  # for a start: the arguments of each ``Drive.crash`` due first
 
 
-def steps(part: Scenario) -> list[Step]:
-    """What happens to the nodes of a one-island scenario, by round. All start out running."""
+def holds(scenario: Scenario) -> dict[str, list[Event]]:
+    """The crashes and pauses of any node."""
     held: dict[str, list[Event]] = defaultdict(list)
-    for event in part.events:
+    for event in scenario.events:
         if event.kind.target == "process":
             for node in event.nodes:
                 held[node].append(event)
+    return held
+
+
+def steps(part: Scenario) -> list[Step]:
+    """What happens to the nodes of a one-island scenario, by round. All start out running."""
+    held = holds(part)
     return sorted(
         step
         for index, node in enumerate(part.islands[0].nodes)

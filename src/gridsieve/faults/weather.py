@@ -18,14 +18,13 @@ from mypy_extensions import i64, u8
 from gridsieve.control.wire.frame import Frame
 from gridsieve.faults.delays import DelayLine
 from gridsieve.faults.seeds import derive
-from gridsieve.system.rounds import NEVER
+from gridsieve.system.rounds import CONNECTS_ROUNDS, NEVER
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Event, Scenario
 
 NO_LIE: Final = -1
 _HARMLESS_ROUNDS: Final = 10  # a delay or gap of up to this is no fault
-_CONNECTS_ROUNDS: Final = 5  # the most steady delay of a link that connects
 _EPOCH: Final = 256  # streams are seeded afresh this often, so that a restart need not replay all
 _FORECAST_ROUNDS: Final = 48  # drawn at once, so that the others need not touch the streams
 # The bits of a datagram's fate.
@@ -111,7 +110,7 @@ def can_spike_long(scenario: Scenario) -> bool:
     network = scenario.network
     delay = rounds_of(network.spike_ms, scenario.round_ms)
     if any(event.do == "link" and event.delay_ms for event in scenario.events):
-        delay += _CONNECTS_ROUNDS
+        delay += CONNECTS_ROUNDS
     return network.spike_rate > 0 and network.spike_rounds > 0 and delay >= _HARMLESS_ROUNDS
 
 
@@ -145,7 +144,7 @@ def long_spikes(scenario: Scenario, sender: str, receiver: str, end: i64) -> lis
 def _spike_delay(scenario: Scenario, links: list[Event], round: int) -> int:
     """With the link's steady delay, unless that alone keeps it from connecting."""
     steady_ms = math.fsum([event.delay_ms for event in links if event.active(round)])
-    if rounds_of(steady_ms, scenario.round_ms) > _CONNECTS_ROUNDS:
+    if rounds_of(steady_ms, scenario.round_ms) > CONNECTS_ROUNDS:
         steady_ms = 0.0
     return rounds_of(steady_ms + scenario.network.spike_ms, scenario.round_ms)
 
@@ -166,8 +165,8 @@ class Weather:
         self._foreseen: i64 = 0  # the first round that they lack
         self._next_edge: i64 = 0
         self._held = DelayLine()
-        self._edges: list[tuple[int, int, int]] = []  # a heap of round, event and slot
-        self._events: dict[int, Event] = {}
+        self._edges: list[tuple[int, int, int, Event]] = []  # a heap, by round, key and slot
+        self._keys = 0  # a kit's events are not numbered as the scenario's are
         for direction in self._directions:
             direction.apply_events(scenario)
         for number, event in enumerate(scenario.events):
@@ -177,13 +176,12 @@ class Weather:
         """Schedule an event, if it is one on this node's links."""
         if event.do not in ("cut", "link"):
             return
-        key = len(self._events)  # a kit's events are not numbered as the scenario's are
+        self._keys += 1
         for slot, direction in enumerate(self._directions):
             if _covers(event, direction.sender, direction.receiver):
-                self._events[key] = event
-                heappush(self._edges, (event.at, key, slot))
+                heappush(self._edges, (event.at, self._keys, slot, event))
                 if event.until is not None:
-                    heappush(self._edges, (event.until, key, slot))
+                    heappush(self._edges, (event.until, self._keys, slot, event))
                 self._next_edge = 0
 
     def begin(self, round: i64) -> None:
@@ -201,6 +199,9 @@ class Weather:
             delayed = self._held.take()
             if not self._directions[delayed.slot].cut:  # a cut also stops what is under way
                 self._forward(0, delayed.slot, delayed.datagram, delayed.lie)
+
+    def steady_delay(self, slot: i64) -> i64:
+        return self._directions[slot].delay
 
     def send(self, slot: i64, datagram: bytes, lie: i64) -> None:
         """Lose, delay or pass a datagram. ``lie`` is the event whose lie it carries."""
@@ -248,8 +249,8 @@ class Weather:
 
     def _apply_events(self, round: int) -> None:
         while self._edges and self._edges[0][0] <= round:
-            _, key, slot = heappop(self._edges)
-            direction, event = self._directions[slot], self._events[key]
+            _, key, slot, event = heappop(self._edges)
+            direction = self._directions[slot]
             if event.active(round):
                 direction.events[key] = event
             else:

@@ -75,16 +75,21 @@ def test_a_host_that_rejoins_needs_room_for_the_logs_that_it_lacks(monkeypatch, 
     part.check_limits(rejoining_at=99_000)
 
 
-def test_the_memory_for_bursts_is_counted(monkeypatch, tmp_path):
-    cut = {"at": 10, "do": "cut", "nodes": ["isle-0/0"], "period": 10}
+def test_the_memory_for_bursts_is_counted_where_a_node_has_them_all(monkeypatch, tmp_path):
+    (tmp_path / "mine.py").write_text("from gridsieve.attacks import Attack as Mine")
+    cut = {"at": 10, "do": "cut", "nodes": [f"isle-0/{n}" for n in range(4)], "period": 10}
+    mine = cut | {"do": "hijack", "attack": f"{tmp_path}/mine.py:Mine"}
     monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=50 << 20))
-    Part(scenarios.loads(scenario(1000, cut)), tmp_path).check_limits(None)
+    Part(scenarios.loads(scenario(1000, mine)), tmp_path).check_limits(None)
+    Part(scenarios.loads(scenario(100_000, cut | {"nodes": ["isle-0/0"]})), tmp_path).check_limits(
+        None
+    )
     with pytest.raises(InputError, match="Most is for events"):
-        Part(scenarios.loads(scenario(100_000, cut)), tmp_path).check_limits(None)
+        Part(scenarios.loads(scenario(100_000, mine)), tmp_path).check_limits(None)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst is an event of its own")
-def test_what_a_controller_is_given_does_not_grow_with_the_number_of_bursts():
+def test_what_the_launcher_holds_does_not_grow_with_the_number_of_bursts():
     cut = {"at": 300, "do": "cut", "nodes": ["isle-0/0"], "period": 100}
     short, long = (len(pickle.dumps(scenarios.loads(scenario(n, cut)))) for n in (1000, 100_000))
     assert long < 2 * short

@@ -7,12 +7,13 @@ from typing import TYPE_CHECKING, NamedTuple
 if TYPE_CHECKING:
     from gridsieve.control.site import Site
     from gridsieve.control.wire.keys import Keys
+    from gridsieve.engine.node.repeats import Repeat
     from gridsieve.plugins.identity import Stamps
     from gridsieve.scenario.model import Event, Scenario
 
 
 class Kit(NamedTuple):
-    scenario: Scenario  # cut down to this node's island
+    scenario: Scenario  # cut down to this node's island, and without the ``repeats``
     place: int  # the controller's index in its island
     name: str  # in full
     neighbors: list[int]  # indexes, by slot
@@ -20,7 +21,8 @@ class Kit(NamedTuple):
     site: Site
     keys: Keys
     orders: list[tuple[int, bytes]]  # the island's reinstatements, by rising round
-    event_numbers: list[int]  # the indexes that the island's events have in the whole run
+    event_numbers: list[int]  # the indexes that the scenario's events have in the whole run
+    repeats: list[Repeat]
     far_slots: int = 0  # a bit for each neighbor that runs on another host
     builds: Stamps | None = None  # of the programs, as the run began
 

@@ -6,6 +6,7 @@ from gridsieve import commission
 from gridsieve.commission import keying
 from gridsieve.control.wire.keys import Keys
 from gridsieve.engine.node.kit import Kit
+from gridsieve.engine.node.repeats import timetables
 from gridsieve.plugins.identity import Stamps
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario import Scenario, split
@@ -31,10 +32,10 @@ def kits(
         for subject in map(names.index, event.nodes)
     )
     sites, keys = commission.sites(part, island), keying.keys(secret, island)
-    numbers = numbers or list(range(len(part.events)))
+    given = timetables(part, numbers or list(range(len(part.events))))
     return [
         Kit(
-            scenario=part,
+            scenario=given[index].scenario,
             place=index,
             name=names[index],
             neighbors=neighbors,
@@ -45,7 +46,8 @@ def kits(
                 (at, keying.reinstatement(secret, island, subject, at, index))
                 for at, subject in orders  # all of them: a liar could keep one from the others
             ],
-            event_numbers=numbers,
+            event_numbers=given[index].numbers,
+            repeats=given[index].repeats,
             builds=builds,
         )
         for index, neighbors in enumerate(island.neighbors())

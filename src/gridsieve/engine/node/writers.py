@@ -56,6 +56,11 @@ class Writer:
         if event.fault in ("slow", "full") and self._name in event.nodes:
             (self._slow if event.fault == "slow" else self._full).append(event)
 
+    def forget(self, round: int) -> None:
+        """The events that were over by then."""
+        for events in (self._slow, self._full):
+            events[:] = [one for one in events if one.until is None or round < one.until]
+
     def submit(
         self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
     ) -> None:
