@@ -55,6 +55,7 @@ RECEIVED: Final = -1  # in place of an event, in the receiver's trace
 LISTENING: Final = -2  # likewise; its fingerprint is the round since which it has missed nothing
 PASSED_OVER: Final = -3  # likewise, in place of `RECEIVED`, if the policy was never shown it
 SENT: Final = -4  # likewise, less the size, in the sender's trace of a datagram to another host
+SENT_PER_DELAY: Final = 1 << 16  # and less this for each round of its link's stated delay
 OLDEST_LIE_ROUNDS: Final = 200  # one that takes this long is not recorded as having arrived
 CLOCK_SKEW_ROUNDS: Final = 5  # by which a receiver's round may be behind its sender's
 _ESTIMATES_START: Final = CLAIM_START + 16

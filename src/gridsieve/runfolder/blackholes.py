@@ -4,6 +4,7 @@ A datagram is lost if it left for another host, and its receiver listened in vai
 directly follow such a one count too, if the receiver stopped listening before their time was up.
 For the first, a shorter time will do if nothing at all came over the link meanwhile.
 One that the network held back for longer than a link that connects may, counts as lost.
+The delay that the scenario states for that link has used up a part of this time.
 """
 
 from collections.abc import Iterator
@@ -16,13 +17,19 @@ from numpy.typing import NDArray
 
 from gridsieve.records.layouts import TRACE
 from gridsieve.records.parcel import Records
-from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, LISTENING, PASSED_OVER, RECEIVED, SENT
+from gridsieve.records.raw import (
+    CLOCK_SKEW_ROUNDS,
+    LISTENING,
+    PASSED_OVER,
+    RECEIVED,
+    SENT,
+    SENT_PER_DELAY,
+)
 from gridsieve.runfolder.arrivals import datagram_numbers
-from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
+from gridsieve.system.rounds import CONNECTS_ROUNDS, NEVER, TIMELY_ROUNDS
 
 _LOST_ROUNDS = 2 * TIMELY_ROUNDS  # slow code may hold a datagram up at either end
 _SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listens has said so
-_LATE_ROUNDS = 5
 MOST_LOST, LOSS_WINDOW = 20, 100  # on a way that still connects: so many in so many rounds
 
 
@@ -120,7 +127,8 @@ class BlackHoles(Struct):
     ) -> None:
         keys = _link_numbers(sent)
         order = np.lexsort((sent["round"], keys))
-        fates = np.column_stack((sent["round"], SENT - sent["event"], arrived, is_known))[order]
+        sizes = (SENT - sent["event"]) % SENT_PER_DELAY
+        fates = np.column_stack((sent["round"], sizes, arrived, is_known))[order]
         distinct, firsts = np.unique(keys[order], return_index=True)
         for key, own in zip(distinct.tolist(), np.split(fates, firsts)[1:], strict=True):
             link = self.links.setdefault(key, _Link())
@@ -134,12 +142,14 @@ def _arrived(traces: Records) -> NDArray[Any]:
     """Slow code at either end cannot make a datagram look late.
 
     It has surely left once its sender begins the next, and it has surely not come in a round in
-    which its receiver reads only others.
+    which its receiver reads only others. Within one round, either of the two may be first.
     """
     rounds, is_receipt = traces["round"].astype(np.int64), _is_receipt(traces)
     came = _next(traces, datagram_numbers(traces), is_receipt, rounds - _SETTLED_ROUNDS)
     left = _next(traces, _link_numbers(traces), traces["event"] <= SENT, rounds + 1)
-    due = _next(traces, traces["to"].astype(np.int64), is_receipt, left + _LATE_ROUNDS)
+    stated = (SENT - traces["event"]) // SENT_PER_DELAY
+    allowed = np.maximum(CONNECTS_ROUNDS - stated, 1)
+    due = _next(traces, traces["to"].astype(np.int64), is_receipt, left + allowed)
     return np.asarray(came <= np.minimum(due, rounds + _SETTLED_ROUNDS))
 
 

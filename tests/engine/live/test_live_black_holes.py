@@ -14,7 +14,7 @@ from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import Writer
 from gridsieve.records import layouts
 from gridsieve.records.parcel import Parcel
-from gridsieve.records.raw import LISTENING, RECEIVED, SENT, Notes, RoundLog
+from gridsieve.records.raw import LISTENING, RECEIVED, SENT, SENT_PER_DELAY, Notes, RoundLog
 from gridsieve.records.segment import SegmentKey
 from gridsieve.runfolder.assembly import Bookmark, IslandRows, Tabled
 from gridsieve.system.rounds import NEVER
@@ -155,10 +155,22 @@ def test_so_is_a_slow_one(age, late, block):
     ] * late
 
 
-def test_slow_code_at_both_ends_is_not():
+@pytest.mark.parametrize("block", [7, ROUNDS])
+@pytest.mark.parametrize(
+    ("stated", "age", "late"),
+    [(5, 2, False), (5, 3, True), (5, 6, True), (2, 4, False), (2, 5, True)],
+)
+def test_a_stated_delay_and_a_real_one_add_up(stated, age, late, block):
+    link = {"at": 100, "until": 200, "do": "link", "nodes": ["isle-0/0"], "delay_ms": 20 * stated}
+    found = holes(exchange(link, delay=age), block=block)
+    assert found == [("isle-0/1", "isle-0/0", 101 + stated, 200)] * late
+
+
+@pytest.mark.parametrize("stated", [0, 5])
+def test_slow_code_at_both_ends_is_not(stated):
     """The sender takes four rounds for each, and the receiver runs in each tenth."""
     traces = [(at, LISTENING, 0, 1, 1) for at in range(0, 390, 10)]
-    traces += [(at, SENT - 500, at, 0, 1) for at in range(8, 370, 4)]
+    traces += [(at, SENT - 500 - stated * SENT_PER_DELAY, at, 0, 1) for at in range(8, 370, 4)]
     traces += [((at + 14) // 10 * 10, RECEIVED, at, 0, 1) for at in range(8, 370, 4)]
     assert not holes(np.array(traces, layouts.TRACE))
 
@@ -213,6 +225,22 @@ def test_so_is_loss_or_delay_at_that_port_alone(start, write, mishaps, mishap):
     port = free_port()
     mishaps.one_port.write_text(str(port + 1))
     getattr(mishaps, mishap).write_text("300")
+    options = "--spread", "--hosts", ",".join(NAMES[:2]), "--port", port, "--host-index"
+    first = start("host0", *options, 0)
+    start("host1", *options, 1, env=mishaps.env())
+    first.ends(0)
+    assert first.faults("silence", node="isle-0/0", peer="isle-0/1", detail="datagrams")
+    assert not first.faults("silence", node="isle-0/3", detail="datagrams")
+
+
+@pytest.mark.serial
+def test_so_is_a_delay_that_is_too_long_only_with_the_stated_one(start, write, mishaps):
+    """The port takes 4 rounds, and all links are stated to take 5."""
+    nodes = [f"isle-0/{n}" for n in range(4)]
+    write(scenario(300, {"at": 0, "do": "link", "nodes": nodes, "delay_ms": 100}))
+    port = free_port()
+    mishaps.one_port.write_text(str(port + 1))
+    mishaps.slow_way.write_text("80")
     options = "--spread", "--hosts", ",".join(NAMES[:2]), "--port", port, "--host-index"
     first = start("host0", *options, 0)
     start("host1", *options, 1, env=mishaps.env())

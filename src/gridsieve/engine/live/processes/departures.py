@@ -13,8 +13,8 @@ from gridsieve.control.wire.frame import Frame
 from gridsieve.control.wire.packet import sender_in
 from gridsieve.engine.node.kit import Kit
 from gridsieve.engine.node.node import Node
-from gridsieve.records.raw import LISTENING, SENT, Notes, write_trace
-from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
+from gridsieve.records.raw import LISTENING, SENT, SENT_PER_DELAY, Notes, write_trace
+from gridsieve.system.rounds import CONNECTS_ROUNDS, NEVER, TIMELY_ROUNDS
 
 
 @final
@@ -49,16 +49,17 @@ class Departures:
         for slot, datagram in node.datagrams:
             if self._untraced >> slot & 1:
                 self._frame.load(datagram)
-                self._trace(slot, self._frame)
+                self._trace(slot, self._frame, node)
         for slot, frame in enumerate(node.frames):
             if self._untraced >> slot & 1:
-                self._trace(slot, frame)
+                self._trace(slot, frame, node)
         self._notes.traces(round, [self._traces.getvalue()])
         self._traces.truncate(0)
 
-    def _trace(self, slot: i64, frame: Frame) -> None:
+    def _trace(self, slot: i64, frame: Frame, node: Node) -> None:
         """A receiver traces a datagram under the sender that it names."""
         if sender_in(frame) == self._place:
             self._untraced &= ~(i64(1) << slot)
-            to, kind = self._neighbors[slot], SENT - frame.size()
+            delay: i64 = min(node.stated_delay(slot), i64(CONNECTS_ROUNDS))
+            to, kind = self._neighbors[slot], SENT - frame.size() - delay * SENT_PER_DELAY
             write_trace(self._traces, self._round, self._place, to, kind, frame.fingerprint())
