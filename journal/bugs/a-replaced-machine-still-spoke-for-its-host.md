@@ -8,12 +8,15 @@ A model that tested the core found three forms.
 
 **Cause.** Votes and orders went by a host's index alone.
 
-**Mend.** Two machines of one host have two addresses. A host's leave now counts only from the address that last joined. Once a host has moved, no order is taken from its former address, and no answer on a connection that leads there. The gathering leaves out a failure from after the next start's first round.
+**Mend.** Two machines of one host have two addresses. A host's leave now counts only from the address that last joined. The gathering leaves out a failure from after the next start's first round.
 Numbering the starts was weighed. But a start calls before it has a first round, and a number from the clock could shut a true successor out.
 
-**What stays of the second.** A host that has itself restarted since never knew the former address, and takes its stop.
+**Tests.** `test_a_machine_that_was_replaced_gives_no_vote` and `test_a_failure_of_a_start_counts_only_until_it_was_replaced`.
 
-**Tests.** `test_a_machine_that_was_replaced_gives_no_vote_and_no_stop` and `test_a_failure_of_a_start_counts_only_until_it_was_replaced`.
+## Its stop still ends the run (open)
+
+I had the hosts take no order from a former address. A model that tested this found it worse than the bug, and it was undone. The old machine's last segment still reached a backup, so the gathering ended the run at a stop that the hosts had ignored. An overload after that was left out, and the run was `held`. A host that had restarted since the move also took the stop as before.
+The hosts and the gathering must void a stop by one rule, so the stop itself has to name its start. The expected failure is `test_nor_does_it_stop_the_run`.
 
 ## Two machines of host 0 (open)
 

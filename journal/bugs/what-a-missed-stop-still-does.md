@@ -6,7 +6,5 @@
 `test_a_host_runs_on_if_the_others_were_killed_while_it_was_cut_off` runs the same with a kill in place of the stop. The host hears nothing from the cut on in either, and finds a closed port afterwards. In the second it must run on, so no rule of its own can end the first.
 Only the others could, by never exiting while any host is silent. Then each host that is lost for good would hang the command.
 
-**Two hosts that are cut off together** are each other's backup, so their feeds go on. They could tell of a break that the verdict then left out, as it came after the stop.
-No stop takes back an injected event that may have been confirmed, and a logged break now counts in the same way: the stop does not end that cell. Logging which breaks were really told was weighed, but a host can fail between the telling and that note.
-The cost is that a break after the stop makes the run `broken`, even if nobody was told of it. The test is `test_a_stop_takes_back_no_break_that_a_host_may_have_announced`.
-An isolation or a mark of those rounds can still be in such a feed, and is then only in the logs.
+If two hosts are cut off together, each is the other's backup, so their feeds go on too.
+They can then tell of a break that the verdict lacks. I let any logged break void the stop for its cell, as an injected event does. A model that tested this got a false `broken`, and it was undone: a spread island whose other controllers had obeyed the stop was overloaded for that reason alone. A mend has to leave out such cells, and breaks that nobody was told of. The expected failure is `test_a_stop_takes_back_no_break_that_a_host_may_have_announced`.

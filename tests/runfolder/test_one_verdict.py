@@ -168,20 +168,26 @@ def machines(tmp_path):
         yield start
 
 
-def test_a_machine_that_was_replaced_gives_no_vote_and_no_stop(machines):
-    first, old, stop = machines(0, "127.0.0.1"), machines(1, "127.0.0.2"), Stop(9, "asked")
-    old.server.stop = lambda: stop
-    assert first.ask(Put([]), Stored).stop == stop
+def replaced(machines):
+    first, old = machines(0, "127.0.0.1"), machines(1, "127.0.0.2")
     (new := machines(1, "127.0.0.3")).ask(Status(terms=True), Welcome)
     assert first.moved.wait(60)
-    assert first.ask(Put([]), Stored).stop is None
-    with pytest.raises(ConnectionError):
-        old.ask(Obey(Offer(stop=stop)), Obey)
+    return first, old, new
+
+
+def test_a_machine_that_was_replaced_gives_no_vote(machines):
+    first, old, new = replaced(machines)
     for machine, left in (old, set()), (new, {1}):
         machine.ask(Leave(), Done)
         machine.ask(Status(), Welcome)
         assert first.server.left == left
-    new.ask(Obey(Offer(stop=stop)), Obey)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stop names no start")
+def test_nor_does_it_stop_the_run(machines):
+    _, old, _ = replaced(machines)
+    with pytest.raises(ConnectionError):
+        old.ask(Obey(Offer(stop=Stop(9, "asked"))), Obey)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each takes the other for dead")

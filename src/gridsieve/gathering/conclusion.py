@@ -28,7 +28,7 @@ from gridsieve.gathering.sources import Sources
 from gridsieve.judge.fleet import Fleet, merge
 from gridsieve.judge.verdict import Verdict
 from gridsieve.records.info import PublicKeys, RunInfo, saved_info
-from gridsieve.records.observations import Broken, Offered, OrderPosted
+from gridsieve.records.observations import Offered, OrderPosted
 from gridsieve.records.segment import KeySpan, Segment, Start, from_spans, to_spans
 from gridsieve.scenario.model import Scenario
 
@@ -215,9 +215,7 @@ def _of(keys: dict[str, str], names: Iterable[str]) -> dict[str, str]:
 
 
 def _brief(outline: Segment) -> Segment:
-    kept = [
-        seen for seen in outline.observations if isinstance(seen, Offered | OrderPosted | Broken)
-    ]
+    kept = [seen for seen in outline.observations if isinstance(seen, Offered | OrderPosted)]
     return replace(outline, start=None, observations=kept, written=b"", paces=[])
 
 

@@ -16,7 +16,6 @@ from gridsieve.records.agenda import Agenda
 from gridsieve.records.info import Cell, HostRecord, Pace, PublicKeys, RunInfo
 from gridsieve.records.observations import (
     Behind,
-    Broken,
     ByKind,
     Heard,
     MonitorGap,
@@ -145,7 +144,6 @@ class History:
         gathered: Sequence[RunInfo],
     ) -> None:
         everybody = sorted({0, *range(len(start.hosts)), *(one.key.host for one in ends)})
-        breaks = ByKind(seen for one in found.telling for seen in one.observations)[Broken]
         for hosts in stops.together(start.cells) or [everybody]:
             own = [one for one in ends if one.key.host in hosts]
             if not any(one.end for one in own):
@@ -156,8 +154,7 @@ class History:
             )
             self._behind.update((key.host, key.incarnation) for key in behind)
             for cell in {tuple(start.cell_of(at).hosts if start.cells else hosts) for at in hosts}:
-                starts = [one.event.at for one in logged if self._hosts_of(one.event) & {*cell}]
-                starts += (one.round for one in breaks if self._homes.get(one.island, 0) in cell)
+                starts = (one.event.at for one in logged if self._hosts_of(one.event) & {*cell})
                 tabled = (one.cell_of(at).rounds_run for one in gathered for at in cell)
                 if (stop := stops.stop_of(own, max(tabled, default=0), starts, reach)) is not None:
                     self.stops |= dict.fromkeys(cell, stop)

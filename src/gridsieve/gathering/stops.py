@@ -41,10 +41,9 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
 def stop_of(
     ends: list[Segment], gathered: int, starts: Iterable[int], reach: Callable[[int], int]
 ) -> int | None:
-    """No stop takes back a round that is ``gathered`` already, or that is among the ``starts``.
+    """No stop takes back a round that is ``gathered`` already, or that began an injected event.
 
-    Those began an injected event or a break, which may have been confirmed or announced
-    while its hosts were cut off from those who stopped.
+    That event may have been confirmed while its hosts were cut off from those who stopped.
     """
     begun = next((at + 1 for at in sorted(starts, reverse=True) if ran_past(at, ends)), 0)
     return min(

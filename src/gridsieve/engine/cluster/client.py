@@ -63,7 +63,6 @@ class Client:
         self.trip_s = 0.0  # of the answer that ``time`` last gave
         self._caller = caller
         self._channel: Channel | None = None
-        self._address = ""  # that the channel leads to
 
     def __enter__(self) -> Self:
         return self
@@ -82,8 +81,6 @@ class Client:
                 await self.ask(self._caller.hello(), Welcome)
             await self._channel.send(request)
             answer = await self._channel.receive()
-            if self._address != self._caller.addresses[self.host]:
-                raise ConnectionError("it has been replaced")
             if isinstance(answer, Refused):
                 raise Refusal(answer.text, answer.usage, answer.started)
             if not isinstance(answer, expected):
@@ -133,10 +130,9 @@ class Client:
 
     async def _connect(self) -> Channel:
         caller, hosts = self._caller, self._caller.hosts
-        self._address = caller.addresses[self.host]
         with ExitStack() as unless_made:
             connection = unless_made.enter_context(socket.socket())
-            channel, far = Channel(connection, _ANSWER_S), (self._address, hosts.port)
+            channel, far = Channel(connection, _ANSWER_S), (caller.addresses[self.host], hosts.port)
             connection.bind((caller.addresses[hosts.here], 0))
             await within(_CONNECT_S, asyncio.get_running_loop().sock_connect(connection, far))
             try:

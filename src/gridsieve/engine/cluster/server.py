@@ -78,7 +78,6 @@ class Server:
         self._collected = 0.0  # when somebody last asked for records, on the monotonic clock
         self._needed = 0.0  # when somebody last showed that it will
         self._looking_up: set[int] = set()
-        self._replaced: set[tuple[int, str]] = set()  # hosts, with the addresses that they had
         self._voters = dict(enumerate(caller.addresses))  # where each host last joined from
         self._caller = caller
         self._held = held
@@ -180,8 +179,6 @@ class Server:
                 return self._turn_away(f"{address} ({refusal})")
             if request is hello and address != self._caller.addresses[hello.host]:
                 self._tasks.start(self._look_up(hello.host, address))
-            if isinstance(request, Obey) and (hello.host, address) in self._replaced:
-                break  # a refusal would confirm its stop, as by a host that takes no part
             await channel.send(await self._answer(hello, Status() if request is hello else request))
             if isinstance(request, Release):  # only now, as it may end this process
                 self.released_by[hello.host] = request
@@ -205,8 +202,6 @@ class Server:
             with suppress(InputError):
                 named = await asyncio.to_thread(hosts.current_address_of, host)
                 if named == address != addresses[host]:
-                    self._replaced.add((host, addresses[host]))
-                    self._replaced.discard((host, address))
                     addresses[host] = address
                     self._moved(host, address)
             self._looking_up.remove(host)
