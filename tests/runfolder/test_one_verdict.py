@@ -21,10 +21,8 @@ from gridsieve.engine.cluster.messages import (
     Done,
     Leave,
     Obey,
-    Put,
     Refused,
     Status,
-    Stored,
     Welcome,
 )
 from gridsieve.engine.cluster.server import Server

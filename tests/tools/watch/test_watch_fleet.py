@@ -239,6 +239,8 @@ def test_a_hosts_breaks_and_marks_wait_for_its_backup_or_the_verdict(fate):
     if fate != "backed up":
         assert not shown()
         fleet.settle()
+    fleet.take([Segment(SegmentKey(0, 200, 0), 200, follows=60)])
+    fleet.take([Segment(SegmentKey(0, 200, 1), 210, backed_up=200)])
     assert shown() == (set() if fate == "lost" else {"incident", "hijacked"})
 
 

@@ -83,6 +83,7 @@ class Glancer:
     def at(self, segment: Segment) -> Glance:
         found = Glance(segment.key, segment.rounds, end=segment.end, stopped=segment.stopped)
         found.injected, found.backed_up = segment.injected, segment.backed_up
+        found.follows = segment.follows
         found.observations = [o for o in segment.observations if isinstance(o, Behind | Broken)]
         if start := segment.start:
             hosts = [replace(host, nodes=[]) for host in start.hosts]

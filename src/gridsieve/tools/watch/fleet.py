@@ -122,7 +122,9 @@ class FleetView:
     def _release(self, glance: Glance) -> list[_Finding]:
         """As on the terminal, a host's marks and breaks wait until its backup has their rounds."""
         host, is_alone = glance.key.host, self._start is None or len(self._start.hosts) == 1
-        held: list[_Finding] = [*self._held.get(host, []), *ByKind(glance.observations)[Broken]]
+        kept = math.inf if glance.follows is None else glance.follows  # a restart lost the rest
+        held = [one for one in self._held.get(host, []) if one.round < kept]
+        held += ByKind(glance.observations)[Broken]
         for number, line in glance.marks:
             note = msgspec.json.decode(line)
             held.append(_Mark(note[0], number, note))
