@@ -9,8 +9,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32, STRIKES = 5 };
+enum { PROTOCOL = 2, MOST_NODES = 256, MOST_NEIGHBORS = 32, STRIKES = 5, DOUBT_ROUNDS = 40 };
 enum mark { TRUSTED, SUSPECT, FAULTY, HIJACKED };
+static const double MOST_DROOP_MISS = 0.006;
 
 static double next(void)
 {
@@ -23,23 +24,27 @@ static double next(void)
 /* Converters share the load, so an honest estimate is near the share that its sender measures.
  * A message that is far off is not used, and five in a row isolate the sender. A sender whose
  * readings are off its droop line has a broken sensor instead. That fault lingers while its
- * estimate comes back, or while it reads no current or an overload. */
+ * estimate comes back, or while it reads no current or an overload. The mark stays a while longer,
+ * as a noisy sensor is often right by chance. */
 static enum mark screen(int index, long sent, double gap, double share, double droop_miss,
                         int *usable)
 {
     *usable = 1;
 #ifndef NO_DEFENCE
-    static int lies[MOST_NODES], faults[MOST_NODES];
-    static long newest[MOST_NODES];
+    static int lies[MOST_NODES], faults[MOST_NODES], misses[MOST_NODES];
+    static long newest[MOST_NODES], doubted_until[MOST_NODES];
     static double gaps[MOST_NODES];
-    int broken = fabs(droop_miss) > 0.006, far = fabs(gap) >= 0.25;
-    *usable = !far && !broken;
+    int broken = fabs(droop_miss) > MOST_DROOP_MISS, far = fabs(gap) >= 0.25;
+    *usable = !far && !broken && sent >= doubted_until[index];
     if (sent > newest[index]) {
         int lingers = fabs(gap) < gaps[index] || fabs(share) > 1.0 || fabs(share) < 0.02;
         broken |= far && lingers && faults[index] >= STRIKES;
         faults[index] = broken ? faults[index] + 1 : 0;
         lies[index] = far && faults[index] < STRIKES ? lies[index] + 1 : 0;
         gaps[index] = fabs(gap);
+        misses[index] = broken + (sent < doubted_until[index] ? misses[index] : 0);
+        if (broken)
+            doubted_until[index] = sent + DOUBT_ROUNDS;
     }
     newest[index] = sent;
     if (faults[index] >= STRIKES)
@@ -48,6 +53,8 @@ static enum mark screen(int index, long sent, double gap, double share, double d
         lies[index] = 0; /* it is listed again only once it has been reinstated */
         return HIJACKED;
     }
+    if (misses[index] >= STRIKES)
+        return FAULTY;
 #endif
     return TRUSTED;
 }
@@ -88,7 +95,9 @@ int main(void)
         }
         est_voltage = 0.98 * est_voltage / used + 0.02 * voltage;
         est_share = 0.8 * est_share / used + 0.2 * share;
-        setpoint += 0.02 * (1.0 - est_voltage) + 0.5 * droop * (est_share - share);
+        /* A broken sensor would steer it to its limit, where the droop line shows no fault. */
+        if (fabs(voltage + droop * share - setpoint) <= MOST_DROOP_MISS)
+            setpoint += 0.02 * (1.0 - est_voltage) + 0.5 * droop * (est_share - share);
 
         printf("%ld %.17g %.17g %.17g", round, setpoint, est_voltage, est_share);
         for (int i = 0; i < heard; i++)

@@ -8,4 +8,28 @@ It now counts them apart. A fault lingers while the node's estimate comes back, 
 
 **What failed.** Counting no lie for 30 rounds after a fault: a second model showed that a dead ammeter still got its node isolated. Keeping the fault for as long as the estimate is far off: a third showed that a liar was then never isolated.
 
-The tests are `test_the_example_isolates_no_node_whose_sensor_is_mended` and the two after it. The example does not check its own sensors, so a dead ammeter still breaks `safe`.
+The tests are `test_the_example_isolates_no_node_whose_sensor_is_mended` and those after it.
+
+## While the sensor is still broken
+
+Drawn runs still had false isolations, and broke `caught` and `safe`. The program steered by its own broken sensor. At the limit to which that took it, the droop line shows no fault.
+And a noisy sensor lost its mark whenever one reading was right by chance.
+
+The program now holds its setpoint while its own readings are off the droop line. It leaves a neighbor out for 40 rounds after a miss, and marks it `faulty` after five misses with no such gap.
+
+| 120 fresh runs with a broken sensor, in which all six nodes run it | failed before | mended | newly broken |
+|---|---|---|---|
+| a false isolation | 8 | 8 | 0 |
+| `caught` | 35 | 21 | 0 |
+| `safe` | 30 | 30 | 0 |
+| `agreement` | 15 | 15 | 0 |
+| `range` | 3 | 2 | 0 |
+
+**What failed.** My first form still used each message that was right by chance. A node that holds has a false estimate even then, and `range` newly broke in 23 of 120 runs.
+I laid that to a clip that I had put on the program's own estimate. Without the clip it was 21, but the clip proved needless.
+
+**Cost.** Nodes under `average` take that false estimate in. In 30 runs with two such nodes, `range` newly broke in 6, of which 2 had broken nothing, and `agreement` in 1. Their 2 false isolations stayed, and were not traced.
+
+**Open.** A liar whose sensor is broken too is only `faulty`. Each of the 8 runs that I read, of the 14 that still break `caught`, had one.
+
+The test is `test_the_example_breaks_no_promise_over_a_broken_ammeter`. The expected failure is `test_the_example_isolates_a_liar_whose_sensor_is_broken_too`.

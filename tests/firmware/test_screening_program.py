@@ -281,7 +281,22 @@ def test_nor_one_whose_ammeter_is_dead(tmp_path):
     assert not example(tmp_path, event=[fault], rounds=600).verdict.false_isolations
 
 
-def test_but_one_that_lies_from_its_repair_on(tmp_path):
+BROKEN = {"at": 250, "do": "sensor", "nodes": ["isle/3"], "sensor": "current"}
+
+
+@pytest.mark.parametrize(("fault", "size"), [("noise", 0.6), ("noise", 0.2), ("bias", -0.7)])
+def test_the_example_breaks_no_promise_over_a_broken_ammeter(tmp_path, fault, size):
+    verdict = example(tmp_path, event=[BROKEN | {"fault": fault, "size": size}], rounds=450).verdict
+    assert (verdict.status, verdict.false_isolations) == ("held", 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the lie for the fault")
+def test_the_example_isolates_a_liar_whose_sensor_is_broken_too(tmp_path):
+    events = [BROKEN | {"fault": "bias", "size": -0.2}, LIAR | {"at": 300, "nodes": ["isle/3"]}]
+    assert example(tmp_path, event=events, rounds=400).verdict.promises["caught"] == "held"
+
+
+def test_the_example_isolates_one_that_lies_from_its_repair_on(tmp_path):
     fault = {"at": 250, "until": 300, "do": "sensor", "sensor": "current", "fault": "bias"}
     events = [fault | {"size": 0.2, "nodes": ["isle/2"]}, LIAR | {"at": 300}]
     assert example(tmp_path, event=events, rounds=400).verdict.liars[0].fate == "isolated"
