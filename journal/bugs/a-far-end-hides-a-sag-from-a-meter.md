@@ -18,3 +18,6 @@ Every controller of the island gets the same samples in both, to 1e-6. `caught` 
 
 A third case came up on a plant with inductors. Once a far end had declared its own fault, the meter no longer saw it leap, but still held the old dispute. True leaps of the load then passed for noise.
 A declared fault now ends the dispute (`test_nor_for_loads_that_leap_once_its_far_end_has_owned_up`).
+
+`fuzz --hardware` meets the general case on the seed 7700233. The meter's only far end has a voltmeter without noise, which has been stuck for 330 rounds, and it is then hijacked.
+Two load steps in a row take the bus down by up to 0.066, for over 45 rounds. The far end signs a voltage within 0.0006 of its last, but not the same to the bit, so it does not pass for stuck. No new rule was tried.

@@ -223,3 +223,9 @@ def test_a_lines_noise_is_no_droop_of_a_small_far_converter():
     case["island"][0]["buses"][0]["rating_kw"] = 5
     trial = attempt(api.build(case | {"rounds": 170, "sensors": {"current_noise": 0.003}}))
     assert trial.promises["caught"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each may be a sag that a liar hides")
+def test_a_meters_bias_in_short_bursts_is_marked():
+    bursts = {AT + 15 * edge: 0.06 * (-1) ** edge for edge in range(12)}
+    assert list(blames(bursts, {}))
