@@ -41,3 +41,14 @@ On wide seed 45103035 the same collapse ends sooner. The honest site has the sam
 
 **The feedforward** estimated the rest of the grid's voltage from the node's reference and share, and followed its fall at once. Six forms of it mended at most 30%, even the three that went around the stride. With the reserve and the slow news, 35 of the 108 were left.
 It was not tried on honest sites, where converters that are all full would feed each other's fall.
+
+## A later campaign
+
+The four fuzzers took turns on 4,800 seeds from 71,000,000 and 4,000 from 72,000,000. Of those, 99 failed first by share estimates (41), `safe` (23), true shares (14), voltage estimates (10), `caught` (10) or the mean (1). None had a false alarm, or broke `range`, `hold`, `stale` or `durable`.
+
+Four changes followed: [the ramp limit's one rule](the-ramp-limit.md#one-rule), [ends that a repair clears](bugs/a-frozen-reading-and-a-lie-outlast-a-repair.md), [slower common voltages](bugs/a-wide-island-agrees-late-when-news-is-slow.md) and [a harder pull on rare samples](bugs/a-plant-in-bursts-lets-shares-wander.md).
+Together they mend 3 of the 99. So the target of a quarter is missed by far.
+
+For new failures, the 1,598 most marginal of the second 4,000 ran on a build that also had a slower reported share, a lower gain with dynamics and an earlier form of the pull. Two newly failed.
+One of them still does: in hardware seed 72003810 a node on a full disk trails the median, and used 0.99 of the tolerance before.
+The final code changed the outcome of none of the first 931 seeds. The other seeds that passed were not run again.

@@ -38,7 +38,7 @@ The tests are "a swell without a jump" and "a swell beside a stiff converter" in
 
 ## On fresh seeds
 
-This is the final rule, with the haste in a sag. The build also had the lift in doubt, which was undone, and lacked the allowance for mixed droops.
+This is that rule, with the haste in a sag. The build also had the lift in doubt, which was undone, and lacked the allowance for mixed droops.
 
 | sites | failed before | mended | newly broken | unsafe with a cause before | mended | new |
 |---|---|---|---|---|---|---|
@@ -50,7 +50,22 @@ This is the final rule, with the haste in a sag. The build also had the lift in 
 
 So the fuzzer gains nothing, and may lose a little. Wide seed 52100019, which was unsafe anyway, fails by the haste in a sag. The other new failures were not traced.
 
+## One rule
+
+[A load that returns smoothly](bugs/a-load-that-dips-and-returns-overloads-a-stiff-converter.md) would have needed a fourth clause. But a jump and a swell are both a push along the droop line, so the swell's sum now counts either way, and the two tests for a jump are gone.
+A hundred sites of each kind guided that. These are others, and a run that is unsafe with a cause counts too.
+
+| rule | 150 with two deep dips | 300 with a lying majority |
+|---|---|---|
+| as it was | 31 | 24 |
+| the sum counts either way, and jumps stay | 21: 11 mended, 1 new | 23: 4 mended, 3 new |
+| **only the sum, for 30 rounds** | 21: 11 mended, 1 new | 20: 7 mended, 3 new |
+| no limit | 20 | not run |
+
+I expected load steps to need their 150 rounds, and tried a time that grows with the push. That failed 13 of the first 100 attacked sites, against 10. The four new failures were not traced.
+[The campaign](law-trials.md#a-later-campaign) has the fuzzer's counts.
+
 ## What is left
 
 - Near the low voltage limit, a false estimate lets the filter allow a share of up to 1. The ammeter's error and a ringing of the filters then pass it by under 0.01.
-- Liars who begin within 150 rounds of a start or a jump can cause new jumps, and so keep the limit off. They can also lift it briefly by a swell.
+- The limit is off for 150 rounds after a node joins, and liars can lift it briefly by a push.

@@ -10,3 +10,5 @@ Found by a model that tested the controller. Behind a plain bus, the liar held t
 Taking off the shift whatever the far ends do not bear out of a frozen node's voltage mended 8 of the 9. But honest voltmeters differ too: of those 400 runs it newly broke 2, whose shares then stayed 0.0205 apart, and mended none. It is not in.
 
 **Tests.** "a false full disk, on a spur" in `tests/attacks/test_attack_sites.py`. The expected failure is "a false full disk, witnessed".
+
+A shift of at most 0.008 took the ring's failures from 12 to 8 of 20 seeds. That is no mend, and would suit fewer honest full disks, so it is not in.

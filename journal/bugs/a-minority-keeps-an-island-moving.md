@@ -11,3 +11,6 @@
 For the first, the tester took the haste out, which left 14 of 60 runs broken for 28. Honest swells need that haste. No two worlds were run for any of the three.
 
 **Tests.** The three of "a minority" in `tests/attacks/test_attack_sites.py`.
+
+**Tried,** on 8 seeds of each: half and twice the share's gain, half the lift, no haste, and the offset eased half as fast. The ramps failed on all 8 under each. Only the slower offset helped the swinging mean, from 8 to 5, and it doubles the failures [on slow links](a-wide-island-agrees-late-when-news-is-slow.md).
+The tilt failed on 1, on none with half the share's gain, and on all 8 without the haste. None is in.

@@ -19,3 +19,6 @@ I tried that for news alone, within 0.02 or 0.03 of a limit. A first form mended
 Three forms ran `test_a_far_converter_supplies_an_island_of_converters_at_a_limit`, and each failed it. That includes one for converters at a limit only. It was not traced, and none is in.
 
 **Tests.** "a swell far from the free converters" and "a swell after much small news" in `tests/attacks/test_attack_sites.py`.
+
+**A lead.** A move of the share was news only if half as large again for each turn already borrowed. That mended all 10 failures among 12 seeds of the second case. On 1,598 marginal seeds of the fuzzer it mended 5 and broke 2, the wide seeds 72002029 and 72002709, which were not traced.
+With twice that step it fails `test_the_mean_yields_in_time_to_a_full_disk_at_a_small_droop`, and with half of it 3 of the 12 fail. The whole suite was not run with it, so it is not in.

@@ -7,6 +7,9 @@ The voltage stays near 1.085 and that battery's share at -1.03 to -1.19, for som
 The converter is over its limit, so the filter sheds, which raises the voltage. Loads of fixed power then draw less current, and leave it more to take. A lower setpoint would cure both, as `test_as_a_lower_setpoint_would_end_it` shows.
 
 This mirrors [the sag](a-sag-outlasts-its-overload.md). The law watches whether rising helps when all converters give their most, and has no such rule for those that take.
-Its mirror would not be enough, since the sources here stand at their floor of 0, and not at the limit of the share. Nothing was built: it would be a clause for one case.
+Its mirror would not be enough, since the sources here stand at their floor of 0, and not at the limit of the share.
 
 The expected failure is `test_a_swell_ends_where_one_converter_can_just_take_the_surplus`.
+
+**Tried.** A converter took more than its limit as its bus rose, as far as its share estimate allowed. The swell then lasted 41 rounds, where it had lasted to the end. Without the estimate's bound the test passes.
+But any high bus could then overload a converter, by a quarter at 1.05 and a droop of 0.05, also where others have room. Neither is in.

@@ -8,3 +8,5 @@ Of 1,000 seeded runs on 12 nodes, each with one or two attacks of a random chann
 
 No mark stops a converter, so the remedy is one that the controllers lack: to trip it. I added no excuse to the judge, and have not run two worlds to show that no law could do better.
 The test is `test_shares_agree_beside_an_actuator_that_swings`.
+
+Half and twice the share's gain, half the lift, no haste, and a slower offset each left "one actuator swings" broken on 8 of 8 seeds.

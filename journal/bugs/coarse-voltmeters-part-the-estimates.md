@@ -7,9 +7,10 @@ A reading now stands for its whole step, and the mean takes the point of that st
 
 On eight islands the estimates were up to 0.0069 apart, and are now 0.0031. I did not try a dead band in the voltage loop: only the edge of a step is known exactly, so the mean should rest there.
 
-**Open** for steps of 3%, where they were up to 0.017 apart and now are 0.0058. One flip then moves the board's mean by 0.005 on six nodes, and reaches them in different rounds.
+With steps of 3% they were up to 0.017 apart, and then 0.0058. One flip then moves the board's mean by 0.005 on six nodes, and reaches them in different rounds.
 A second model eased a change of the mean's offset more slowly, as far as one flip could explain it. On six seeds of the test's islands the estimates were 0.0048 to 0.0075 apart.
 At 0.7 of the pace they were 0.0053 to 0.0064, and at half of it 0.0053 to 0.0082. That mends none, so it is not kept.
 
-The test is the kept case of this name. The expected failure is seed 4 of `test_voltmeters_with_steps_of_three_percent`.
-Its first seed has passed since [the new rule for `range`](../range-by-the-links.md), but 5 of 12 seeds still fail, with estimates up to 0.0064 apart.
+[Easing the common voltages more slowly](a-wide-island-agrees-late-when-news-is-slow.md) mended that. One of the first 12 seeds still failed before it, and none does.
+
+The tests are the kept case of this name, and `test_voltmeters_with_steps_of_three_percent`.

@@ -15,3 +15,5 @@ Each free converter is then at a limit of its own, so its bus had the cause `hel
 No promise's verdict changes. With full batteries `agreement` is still `broken` for the mean voltage, in 4 trials. That is true, although no controller could keep it. The expected failure is `test_a_driven_source_charges_all_batteries`.
 
 The test is `test_and_every_bus_if_a_driven_converter_leaves_all_others_at_such_a_limit`.
+
+That test's site was also run with the batteries' setpoints held at 0.5 and at 1.5. From round 200 on, the mean voltage was 1.0396 in both, just as under the law.

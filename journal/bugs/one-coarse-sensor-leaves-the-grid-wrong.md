@@ -20,3 +20,5 @@ It is not kept. A node that never flips learns nothing, and the aim is still a m
 For the voltmeters, a free converter took its voltage from its droop line and its ammeter. Of 24 islands of four with a `voltage_error` of 0.04, the mean was then off on none, against 10.
 But 2 broke `range`, as a true voltage can lie outside all that the voltmeters read. So that is not kept either.
 The xfail is `test_one_coarse_sensor_beside_a_fine_one_leaves_the_grid_right`. A rig keeps its steps, since its records hold only readings.
+
+A third try gave the ammeter's steps to the gains and the gauge as noise, so that the law steers by the droop line and learns its offset slowly. At 2 A, 3 of 16 runs broke where 8 had, and none at 1 A. It was not run on the fuzzer, and is not in.

@@ -34,3 +34,18 @@ The last two rows were built. On 177 marginal seeds, which included runs that pa
 In the records, the common ends often cross, and differ between nodes by more than the estimates do.
 
 The expected failure is `test_stealth_beside_a_drifting_sensor_a_full_disk_and_a_crash`, on one seed of three.
+
+## A third try
+
+This was the first failure in 41 of the 99 runs that failed among 8,800. In most of the 14 that I traced, the median drifts, and a node that cannot follow has proof only of where it was a turn or two ago. So I tried to let all trail.
+These options were worked out from records. The first 25 failures guided them. The 14 are those of about 2,700 other runs.
+
+| the reported share | mended of 25 | mended of 14 | newly broken among those 2,700 |
+|---|---|---|---|
+| delayed by 30 rounds, or by 50 | 9; 10 | 6; 6 | 3; 9 |
+| delayed by 30 while shares stay 0.03 apart | 8 | 6 | 2 |
+| inside what every node can have kept, within 0.01 | 11 | not run | 1 among 130 others |
+| every move eased by 0.06, or by 0.03 | 4; 8 | 5; 6 | 0; 2 |
+
+Easing every move would put a second estimate in nearly every row. So what I built eased by 0.06, and let 0.00025 pass at once. It mended five of the 99, and broke one.
+But it parted an honest chain by 0.0063 in `tests/judge/test_two_worlds.py`, so it is not in.
