@@ -6,7 +6,8 @@ from statistics import fmean
 import numpy as np
 
 from gridsieve.control.controller import Controller
-from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
+from gridsieve.control.neighbor import FAULTY, HIJACKED, SUSPECT, Finding
+from gridsieve.control.output import STATUSES, VerdictChange
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.plant.custom import CustomPlant, Outputs
@@ -75,6 +76,108 @@ class Pretentious(Controller):
         return output
 
 
+class Misreporting(Controller):
+    """Changes its output from round 240 on."""
+
+    def finish(self):
+        return self._spoiled(super().finish())
+
+    def _spoiled(self, output):
+        if self.site.index == 0 and self.own.round >= 240:
+            self.spoil(output, STATUSES[output.status], self.own.round)
+        return output
+
+
+class Inflated(Misreporting):
+    def spoil(self, output, status, round):
+        output.est_voltage += 0.03
+
+
+class Greedy(Misreporting):
+    def spoil(self, output, status, round):
+        output.est_share += 0.2
+
+
+class Blank(Misreporting):
+    def spoil(self, output, status, round):
+        output.est_share = math.nan
+
+
+class Gloomy(Misreporting):
+    def spoil(self, output, status, round):
+        output.status = STATUSES.index("sensor_fault" if status == "ok" else status)
+
+
+class Creeping(Misreporting):
+    status = "degraded"
+
+    def spoil(self, output, status, round):
+        if status == self.status:
+            output.setpoint += round * 1e-5
+
+
+class Hasty(Creeping):
+    status = "joining"
+
+
+class Displaced(Misreporting):
+    """Holds still, but not where its disk says."""
+
+    def spoil(self, output, status, round):
+        if status == "degraded":
+            output.setpoint += 0.001
+
+
+class Unfaithful(Misreporting):
+    def confirm(self, round, ok):
+        return self._spoiled(super().confirm(round, ok))
+
+    def spoil(self, output, status, round):
+        output.committed += 0.001
+
+
+class Idle(Unfaithful):
+    """Tells of no further commit."""
+
+    first = None
+
+    def spoil(self, output, status, round):
+        output.committed = self.first = self.first or output.committed
+
+
+class Brash(Misreporting):
+    def spoil(self, output, status, round):
+        output.status = STATUSES.index("ok" if status == "joining" else status)
+
+
+class Stubborn(Silent):
+    """Node 1 goes on showing an isolation that an order has lifted."""
+
+    def _hush(self, output):
+        if self.site.index == 1 and self.own.round >= 290:
+            output.changes[:] = [change for change in output.changes if change.subject != 0]
+        return output
+
+
+class Rash(Silent):
+    """Reports an isolation before its write has ended."""
+
+    def _hush(self, output):
+        output.changes[:] = [
+            one._replace(synced_round=one.round + 1) if one.synced_round >= 0 else one
+            for one in output.changes
+        ]
+        return output
+
+
+class Lenient(Controller):
+    def finish(self):
+        output = super().finish()
+        if self.site.index == 1 and self.own.round == 300:
+            output.changes.append(VerdictChange(300, 0, "trusted", "it is long ago", -1))
+        return output
+
+
 class Credulous(Policy):
     """Averages what it hears, and gives node 0 a mark only in some rounds."""
 
@@ -131,6 +234,28 @@ class Unforgiving(Screened):
         if neighbor.index == 0 and own.round > 250:
             return Finding(FAULTY, "it once was")
         return None
+
+
+class Vengeful(Screened):
+    def judge(self, own, neighbor):
+        if neighbor.index == 0 and own.round > 260:
+            return Finding(HIJACKED, "on a whim")
+        return None
+
+
+class Pushy(Screened):
+    """From round 240 on, the setpoints of these nodes rise to 1.12."""
+
+    nodes = (3,)
+
+    def steer(self, own, message):
+        if self.site.index in self.nodes and own.round >= 240:
+            return min(own.setpoint + 0.002, 1.12)
+        return super().steer(own, message)
+
+
+class Soaring(Pushy):
+    nodes = range(6)
 
 
 class Impatient(Screened):

@@ -40,6 +40,9 @@ LIE, RESTART = hijack("constant", 3.0), event(340, "crash", "i/1", until=350)
 CUT, FULL = event(240, "cut", "i/3"), event(240, "disk", "i/1", fault="full")
 SINE = event(250, "false_data", "i/0", channel="sensor", voltage=0.04, shape="sine")
 BURSTS = event(250, "sensor", "i/0", sensor="current", fault="dead", period=50, duty=0.9)
+SPOOF, WIPE = hijack("spoof", 0.1), event(300, "crash", "i/0", until=310, disk="empty")
+ALONE = event(240, "cut", "i/0")
+PARDONED = LIE | {"until": 280}, event(300, "reinstate", "i/0")
 SLOW = event(0, "link", "i/0", delay_ms=60)
 STEP = event(280, "load", "i/5", scale=1.1)  # its stir lasts until a relay's has begun
 RELAY = {"shed_below": 0.98, "shed_after_ms": 10, "reconnect_after_ms": 50}
@@ -49,6 +52,30 @@ TRUST, STALE = "rounds until trusted again", "rounds until stale"
 
 FLAWS = {
     "invents a share": (flaws.Pretentious, World(), "the asked share fits the plant"),
+    "reports too high": (flaws.Inflated, World(), "voltage estimate outside the range"),
+    "reports too much": (flaws.Greedy, World(), "share estimate outside the range"),
+    "reports nothing": (flaws.Blank, World(), "an estimate is a number"),
+    "differs in voltage": (flaws.Inflated, World(), "voltage estimates apart"),
+    "differs in share": (flaws.Greedy, World(), "share estimates apart"),
+    "is never ok": (flaws.Gloomy, World(), "a connected node is ok"),
+    "shuns": (flaws.Unforgiving, World(), "a healthy neighbor is not left out"),
+    "creeps alone": (flaws.Creeping, during(ALONE), "the setpoint stays"),
+    "holds elsewhere": (flaws.Displaced, during(ALONE), "the setpoint is committed"),
+    "moves as it joins": (flaws.Hasty, during(ALONE, WIPE), "a joining node moves nothing"),
+    "commits another": (flaws.Unfaithful, World(), "what is committed was the setpoint"),
+    "stops committing": (flaws.Idle, during(STEP), "rounds between commits"),
+    "ignores an order": (flaws.Stubborn, during(*PARDONED), "rounds until a reinstatement"),
+    "isolates on a whim": (flaws.Vengeful, World(), "no honest node is isolated"),
+    "isolates for readings": (flaws.Vengeful, during(SPOOF), "readings alone isolate nobody"),
+    "misses a lie": (flaws.Credulous, during(LIE), "rounds until a liar is isolated"),
+    "overloads": (flaws.Pushy, during(ALONE), "rounds with the share outside"),
+    "overloads at rest": (flaws.Pushy, World(), "share of the rating"),
+    "swells": (flaws.Soaring, during(ALONE), "rounds with the voltage outside"),
+    "swells at rest": (flaws.Soaring, World(), "voltage off nominal"),
+    "forgets its setpoint": (flaws.Forgetful, during(RESTART), "a restart reloads the setpoint"),
+    "never joins": (flaws.Brash, during(WIPE), "a lost disk means joining"),
+    "awaits no sync": (flaws.Rash, during(LIE), "synced before it takes effect"),
+    "pardons": (flaws.Lenient, during(LIE), "an isolation stays"),
     "forgets": (flaws.Forgetful, during(LIE, RESTART), "a restart reloads isolations"),
     "stores nothing": (flaws.Boastful, during(LIE), "the store holds it"),
     "is ok alone": (flaws.Oblivious, during(CUT), "rounds until degraded"),
@@ -83,21 +110,23 @@ NUISANCES = {
     "a battery": World(buses={4: {"capacity_kwh": 0.03}}),
     "a user's plant": World(isle={"plant": flaws.Filtered}),
 }
-# `agreement` is promised only in a quiet island, and that plant obeys no limit.
+# `agreement` is promised only in a quiet island, and that plant obeys no limit. A battery that
+# runs empty or full is a stir, beside which the other clauses of `safe` apply.
 NEVER_QUIET = "cuts", "pauses", "restarts", "spikes"
 UNTESTABLE = {
-    "trips a relay": NEVER_QUIET,
-    "hunts": NEVER_QUIET,
+    **dict.fromkeys(("trips a relay", "hunts", "is never ok", "shuns"), NEVER_QUIET),
+    **dict.fromkeys(("differs in voltage", "differs in share"), NEVER_QUIET),
+    **dict.fromkeys(("overloads at rest", "swells at rest"), (*NEVER_QUIET, "a battery")),
     "cycles": (*NEVER_QUIET, "a user's plant"),
 }
 
 
-def cells(open_bugs):
+def cells(rows, open_bugs):
     def cell(*names):
         miss = pytest.mark.xfail(strict=True, raises=AssertionError, reason=open_bugs.get(names))
         return pytest.param(*names, marks=[miss] if names in open_bugs else [])
 
-    return [cell(a, b) for a in FLAWS for b in NUISANCES if b not in UNTESTABLE.get(a, ())]
+    return [cell(a, b) for a in rows for b in NUISANCES if b not in UNTESTABLE.get(a, ())]
 
 
 def run_of(out, flaw, *worlds):
@@ -114,10 +143,12 @@ def run_of(out, flaw, *worlds):
     return record(out, tables | {"control": {"policy": flaw}})
 
 
+# The first flaw of each world stands for it.
+WORLDS = {repr(world): name for name, (_, world, _) in reversed(FLAWS.items())}.values()
 MISSED = {("trusts on a full disk", "a battery"): "shares settle slowly around a frozen converter"}
 
 
-@pytest.mark.parametrize(("name", "nuisance"), cells({}))
+@pytest.mark.parametrize(("name", "nuisance"), cells(FLAWS, {}))
 def test_a_flaw_is_found_as_the_run_goes_on_and_afterwards(tmp_path, name, nuisance):
     flaw, world, clause = FLAWS[name]
     flawed = run_of(tmp_path / "run", flaw, NUISANCES[nuisance], world)
@@ -126,7 +157,7 @@ def test_a_flaw_is_found_as_the_run_goes_on_and_afterwards(tmp_path, name, nuisa
     assert streamed(case, 5) == judge_island(case)
 
 
-@pytest.mark.parametrize(("name", "nuisance"), cells(MISSED))
+@pytest.mark.parametrize(("name", "nuisance"), cells(WORLDS, MISSED))
 def test_the_sound_controller_passes(tmp_path, name, nuisance):
     verdict = run_of(tmp_path / "run", Controller, NUISANCES[nuisance], FLAWS[name][1]).judge()
     assert (broken(verdict), verdict.inconclusive) == (set(), [])

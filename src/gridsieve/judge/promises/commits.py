@@ -91,14 +91,16 @@ class CommitCheck(Progressing):
         before = chunk.last_known("committed", committed)
         fresh = ~np.isnan(committed) & (committed != before)
         hindered = ~chunk.syncs.can_commit
-        settled = fresh | (setpoint == committed) | ~chunk.running | ~chunk.honest
+        timeline = self._setting.timeline
+        settled = fresh | (setpoint == committed) | chunk.fresh | ~chunk.honest
+        settled |= timeline.thinned[chunk.stretch, None]
         last = chunk.last_known("setpoint", setpoint)  # the records round only some of them
         moves = differs(setpoint, last) & differs(last, setpoint)
-        owing = chunk.streak("owing", chunk.accrued("moves", moves, ~settled) > 0)
+        owing = chunk.accrued("owing", chunk.running, chunk.accrued("moves", moves, ~settled) > 0)
         # One that has stopped moving must still commit if its disk can, in 100 rounds that it ran.
         slow = hindered | (chunk.syncs.most > SLOWEST_SYNC)
         able = chunk.accrued("moves while able", moves, ~settled & ~slow) > 0
-        owing = np.where(moves, owing, chunk.accrued("owing while able", chunk.present, able))
+        owing = np.where(moves, owing, chunk.accrued("owing while able", chunk.active, able))
 
         def describe_wait(row: int, node: int) -> tuple[str, str]:
             words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
@@ -116,9 +118,10 @@ class CommitCheck(Progressing):
             words = f"it committed {committed[row, node]:.6f}, no recent setpoint of its own"
             return self._names[node], words
 
-        # A restart brings back an older value, and a slow disk confirms one.
-        steady = chunk.present & chunk.honest & ~hindered
-        fresh &= windows.streak(steady) > np.minimum(chunk.rounds, QUIET)[:, None]
+        # A restart brings back an older value, and a slow disk or a long pause confirms one.
+        fresh &= windows.previous(chunk.present, True) & ~chunk.fresh
+        fresh &= ~windows.lately(hindered | ~chunk.honest | timeline.away[chunk.stretch], QUIET)
+        fresh &= windows.count(~chunk.present, QUIET) <= COMMIT
         low, high = (windows.trailing(extreme, setpoint, QUIET) for extreme in (np.fmin, np.fmax))
         low, high, value = (rounded(values[fresh]) for values in (low, high, committed))
         foreign = np.zeros_like(fresh)

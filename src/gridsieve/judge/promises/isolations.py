@@ -129,8 +129,8 @@ class Isolations(Progressing):
         cleaned = np.logical_or.accumulate(~honest) & honest
         ordered = cleaned[:, graph.observer] | cleaned[:, graph.subject]
         clean = (ordered & honest[:, graph.subject])[chunk.stretch]
-        able = chunk.honest & chunk.active
-        overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
+        able = chunk.active[:, graph.observer]
+        overdue = (chunk.held == HIJACKED) & clean & chunk.honest[:, graph.observer]
         for edge in np.flatnonzero(overdue.any(axis=0)).tolist():
             for start, until in self._spells[edge]:  # before an order, it is promise 4's
                 due = min(until, self._next_order(edge, start))
@@ -143,7 +143,7 @@ class Isolations(Progressing):
         self._ledger.gauge(
             chunk,
             "rounds until a reinstatement",
-            np.where(overdue, chunk.streak("order overdue", overdue), -1),
+            np.where(overdue & able, chunk.accrued("order overdue", able, overdue), -1),
             (ORDER, "rounds"),
             describe,
         )
