@@ -9,4 +9,4 @@
 **What is left.** `agreement` is still `not_exercised`, so a gate that asks for it fails, but it is not `broken`. Any series of voltages is also that of a plant with no dynamics and a load that pulses just so, and that world must not break the promise.
 Bounding the ringing's current by the stated capacitors and inductors was weighed and not built, since a real load that pulses near their resonance would then break `agreement` falsely. It needs a way for a plant to tell its own loads.
 
-**Tests.** The other world is `test_a_load_that_really_pulses_can_be_an_overload`. The expected failures are `test_its_lines_are_not_called_weak_for_that` and `test_a_grid_that_keeps_ringing_breaks_agreement`.
+**Tests.** `test_a_plant_that_rings_leaves_the_very_records_of_one_whose_load_pulses` runs both worlds, and their tables are equal. So no judge of those records can tell. The other world is `test_a_load_that_really_pulses_can_be_an_overload`. The expected failures are `test_its_lines_are_not_called_weak_for_that` and `test_a_grid_that_keeps_ringing_breaks_agreement`.

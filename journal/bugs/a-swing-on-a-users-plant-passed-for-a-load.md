@@ -10,3 +10,4 @@ A model that tested 0.4.0 from outside found this. A controller that hunted by 3
 
 I considered an allowance in proportion to the voltage's slope. By a rough estimate it would swallow true steps at short rounds or a large droop, so I did not build it.
 Ringing that is faster than a round cannot be told from the records, and stays an expected failure. A rig's loads are found as before.
+Faster swings of the controllers do not hide: periods of 2, 3, 5 and 10 rounds, at one node or all, broke `agreement` on two plants of a user's, of which one has inductors.

@@ -282,9 +282,10 @@ def test_a_mended_node_may_follow_only_what_its_sensor_read(tmp_path, estimate, 
 
 
 @pytest.mark.parametrize(
-    ("down", "round", "status"), [(3, 300, "broken"), (3, 299, "held"), (2, 300, "held")]
+    ("down", "round", "status"),
+    [(3, 300, "broken"), (3, 299, "held"), (1, 300, "broken"), (1, 299, "held")],
 )
-def test_liars_that_are_all_long_down_make_no_majority(tmp_path, down, round, status):
+def test_liars_that_are_long_down_make_no_majority(tmp_path, down, round, status):
     gang = "i/0", "i/1", "i/2"
     events = (
         event(50, "hijack", *gang, attack="spoof", share=0.1),

@@ -61,7 +61,9 @@ def test_range_needs_a_healthy_majority_only_on_links_that_are_not_robust():
         event(50, "crash", *half[1:]),
         event(600, "reinstate", "i/3"),
     )
-    assert left(*events, isle=island("i", reach=1)) == [("healthy_majority", 100, 600)]
+    assert left(*events, isle=island("i", reach=1)) == [("healthy_majority", 100, 250)]
+    sooner = liar(100, *half, until=200), events[1], event(200, "reinstate", "i/3")
+    assert left(*sooner, isle=island("i", reach=1)) == [("healthy_majority", 100, 200)]
     links = "45 56 64 40 50 61 01 02 12 13 23 27 37"
     robust = island("i") | {"links": [list(pair) for pair in links.split()]}
     assert left(*events[:2], liar(100, "i/7"), event(50, "crash", "i/7"), isle=robust) == []

@@ -133,7 +133,7 @@ def test_a_liar_that_splits_the_row_can_pass_for_one_of_its_hops(tmp_path):
 
 def test_but_not_once_it_has_given_itself_away(tmp_path):
     """The piece of i/0 is then two hops wide, where the island is eight."""
-    heavy, due = nodes(6, 13), TURN + 3 * 11 + 1
+    heavy, due = nodes(6, 13), TURN + 20 + 2 * 2 + 1
     fault = event(0, "sensor", *heavy, until=TURN, sensor="current", fault="bias", size=1e-12)
     lie = event(TURN - 10, "hijack", "i/3", attack="offset", share=0.001)
     repairs = fault, event(TURN, "load", *heavy, scale=1.0)

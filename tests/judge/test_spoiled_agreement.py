@@ -204,3 +204,11 @@ def test_a_mended_node_counts_as_compromised_for_260_rounds_more(still, round, a
     assert broken(verdict) == (
         {("agreement", "a healthy neighbor is not left out")} if alarm else set()
     )
+
+
+def test_a_tap_whose_messages_are_dropped_is_no_ground_to_leave_its_sender_out(tmp_path):
+    tap = {"at": 10, "do": "false_data", "channel": "link", "links": [["i/0", "i/1"]], "share": 0.2}
+    run = calm(tmp_path / "run", tap, rounds=260)
+    assert run.judge().promises["agreement"] == "held"
+    run.mark(100, "i/1", "i/0", "suspect")
+    assert ("agreement", "a healthy neighbor is not left out") in broken(run.judge())

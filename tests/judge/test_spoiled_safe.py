@@ -164,16 +164,36 @@ def test_so_is_one_at_the_limit_that_keeps_it_from_helping(still, voltage, expec
     assert cause(still, "i/1", "voltage") == expected
 
 
-@pytest.mark.parametrize(("setpoint", "limit"), [(1.3, {"min_kw": 0}), (0.75, {"max_kw": 9})])
-def test_and_every_bus_if_a_driven_converter_leaves_all_others_at_such_a_limit(
-    tmp_path, setpoint, limit
-):
+DRIVEN = pytest.mark.parametrize(
+    ("setpoint", "limit"), [(1.3, {"min_kw": 0}), (0.75, {"max_kw": 9})]
+)
+
+
+def driven(path, setpoint, limit, *events):
     isle = island("i", 4)
     isle["buses"] = [{"name": str(at), "rating_kw": 50} | (limit if at else {}) for at in range(4)]
     isle["buses"].append({"name": "far", "load_kw": 30})
     isle["lines"].append({"from": "1", "to": "far", "ohm": 0.03})
     drive = event(100, "hijack", "i/0", attack="drive", options={"setpoint": setpoint})
-    assert cause(calm(tmp_path / "run", drive, rounds=230, isle=isle), "i/far", "voltage") == "held"
+    return calm(path, drive, *events, rounds=230, isle=isle)
+
+
+@DRIVEN
+def test_and_every_bus_if_a_driven_converter_leaves_all_others_at_such_a_limit(
+    tmp_path, setpoint, limit
+):
+    assert cause(driven(tmp_path / "run", setpoint, limit), "i/far", "voltage") == "held"
+
+
+@DRIVEN
+def test_no_setpoint_of_theirs_would_have_helped(tmp_path, setpoint, limit):
+    against = {"attack": "drive", "options": {"setpoint": 1.5 if setpoint < 1 else 0.5}}
+    utmost = event(100, "hijack", "i/1", "i/2", "i/3", **against)
+    own, best = (
+        driven(tmp_path / name, setpoint, limit, *events).read("buses").voltage.iloc[-1]
+        for name, events in (("own", []), ("best", [utmost]))
+    )
+    assert best == pytest.approx(own, abs=1e-4) and abs(own - 1) > 0.05
 
 
 def test_but_not_if_they_could_carry_the_loads_at_nominal_voltage(tmp_path):

@@ -406,7 +406,7 @@ def test_and_10_rounds_later_if_a_live_node_on_the_way_skips_them(tmp_path):
 
 def test_after_that_it_may_follow_them_until_the_news_can_have_crossed_its_piece(misled, tmp_path):
     """test_mended_worlds.py shows that it cannot leave them sooner."""
-    run, crossed = misled.copy(tmp_path / "run"), 501 + 11 * CHAIN
+    run, crossed = misled.copy(tmp_path / "run"), 521 + 2 * (CHAIN - 1)
     followed = run.read("rounds").query(rows("i/1", 499)).est_share.item()
     own = run.read("plant").query(rows("i/0", 499)).iloc[0]
     run.set(

@@ -351,11 +351,14 @@ class Island:
                 flags[r:end] = few and most and good.any()
         crowded = ((~self.healthy).astype(int) @ self.linked > self.f) & self.healthy
         self.robust = is_robust(self.linked, self.f)
-        mostly_healthy = self.healthy.mean(axis=1) > 0.5
-        dormant = np.zeros_like(self.alive)
+        dormant, plugged = np.zeros((2, *self.alive.shape), bool)
         for event in self.of("crash", "pause"):
             dormant[event["round"] + SETTLE : event["until"], event["i"]] = True
-        mostly_healthy |= (self.healthy | dormant).all(axis=1)
+        for event in self.of("hijack", "reinstate"):
+            if event["do"] == "reinstate" or ":" in event["kind"]:
+                plugged[event["round"] :, event["i"]] = event["do"] == "hijack"
+        keys_in_use = ~self.honest & (plugged & ~dormant).any(axis=1, keepdims=True)
+        mostly_healthy = (self.healthy | dormant & ~keys_in_use).mean(axis=1) > 0.5
         self.assumed_for_range = ~crowded.any(axis=1) & (self.robust | mostly_healthy)
         self.majority = 2 * self.size > len(self.nodes)
         self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8

@@ -43,7 +43,7 @@ def news(isle: Island, back: int) -> np.ndarray:
 
 
 def crossing(isle: Island, back: int, round: int) -> np.ndarray:
-    """By node: the rounds that news may take into its piece and across it, at 11 for a hop."""
+    """By node: the rounds that news may take into its piece and across it, up to 11 a hop."""
     bonds = isle.connects[round] & np.outer(isle.healthy[round], isle.healthy[round])
     wary = (isle.holds[back] >= SUSPECT) & isle.healthy[back][:, None]
     seeming = bonds | isle.connects[round] & ~wary & ~wary.T
@@ -51,7 +51,11 @@ def crossing(isle: Island, back: int, round: int) -> np.ndarray:
         [hops[np.ix_(piece, piece)].max() for piece in hops < np.inf]
         for hops in map(shortest_path, (bonds, seeming))
     ]
-    return 11 * (np.max(widths, axis=0) + 1) + tries((isle.loss[round] * bonds).max())
+    through = tries((isle.loss[round] * bonds).max())
+    answer = 2 * (through + (isle.flight[round] * isle.linked).max())
+    prompt = isle.folder.virtual and (seeming == bonds).all()
+    hops = np.max(widths, axis=0)
+    return np.minimum(11 * (hops + 1), 20 + answer * hops if prompt else SETTLE) + through
 
 
 def mended(isle: Island, sensed: list[np.ndarray]) -> Iterator[np.ndarray]:
@@ -172,7 +176,9 @@ def agreement(isle: Island) -> Iterator[str]:
         yield from first(isle, member & isle.ran & (isle.status != OK), "not ok")
         member &= isle.assumed_mended[:, None]
         doubted = np.isin(isle.holds, (SUSPECT, FAULTY)) & member[:, :, None] & member[:, None, :]
-        yield from first(isle, doubted & ~isle.tapped.transpose(0, 2, 1), "suspect or faulty")
+        if isle.scenario["control"]["policy"] != "screened":
+            doubted &= ~isle.tapped.transpose(0, 2, 1)
+        yield from first(isle, doubted, "suspect or faulty")
     judged = judged & isle.whole & ~overload_or_weak_lines(isle)
     healthy = np.pad(isle.healthy, ((0, 0), (0, len(isle.buses) - n)))
     hidden = (~grid.near(healthy)[:, :n])[:, grid.converts].mean(axis=1)

@@ -314,6 +314,45 @@ def test_its_lines_are_not_called_weak_for_that(tmp_path):
     assert {one.cause for one in verdict.incidents}.isdisjoint({"weak_lines", "overload"})
 
 
+class Resonant(Batteries):
+    """An unstable filter at the first bus rings at 130 Hz, in a limit cycle of 20 V."""
+
+    drawn_a = ()
+
+    def step(self, inputs):
+        turn = np.exp(2j * np.pi * 130 * self.setup.round_s)
+        ohm, volts = 0.5, self.volts[0]  # the root of L / C
+        # The capacitor's voltage, and the current times that root.
+        swing = getattr(self, "state", volts + 1) - volts
+        self.state = volts + 20 * swing / abs(swing) / turn
+        self.drawn_a += (self.state.imag / ohm,)
+        inputs.load_a[0] += self.drawn_a[-1]
+        np.save(self.setup.options["folder"] + "/drawn", self.drawn_a)
+        return super().step(inputs)
+
+
+class Mimicking(Batteries):
+    """Nothing rings. A load there draws those currents by the clock, whatever its voltage."""
+
+    def step(self, inputs):
+        inputs.load_a[0] += self.setup.options["drawn_a"][inputs.round]
+        return super().step(inputs)
+
+
+def test_a_plant_that_rings_leaves_the_very_records_of_one_whose_load_pulses(tmp_path):
+    def run(plant, **options):
+        island = {"controllers": 4, "plant": plant, "plant_options": options}
+        scenario = scenarios.from_dict({"rounds": 260, "island": [island]})
+        return gridsieve.run(scenario, tmp_path / plant.__name__, engine="virtual", report=False)
+
+    rings = run(Resonant, folder=str(tmp_path))
+    pulses = run(Mimicking, drawn_a=np.load(tmp_path / "drawn.npy").tolist())
+    for name in ("rounds", "plant", "buses", "peaks", "verdicts"):
+        assert rings.frame(name).equals(pulses.frame(name))
+    assert np.ptp(rings.frame("plant").query("round >= 200").share) > 0.1
+    assert pulses.verdict.promises["agreement"] == "not_exercised"
+
+
 class Pulsing(Batteries):
     def step(self, inputs):
         for bus in range(len(inputs.load_a)):

@@ -28,6 +28,7 @@ from gridsieve.judge.terms import (
 from gridsieve.legacy.faults import NO_CORE
 from gridsieve.records.faults import AFRESH, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
+from gridsieve.scenario.attacks import PLUG_IN
 
 _SLOW_DISK_MS = 500.0
 
@@ -61,6 +62,7 @@ class Faults:
       ordered                     its reinstatement has reached only some nodes, if any
       dormant                     it has been stopped for a whole window of `range`
       slanders                    hijacked by an attack that may accuse an honest node
+      unconfined                  hijacked by a plug-in, which may use other liars' keys
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
       queued                      measured by an older release: it was away, waiting for a core
@@ -157,6 +159,8 @@ class Faults:
                 self._add("hijacked", start, self.cleaned(node, hit), node)
                 if event.traits.accuses:
                     self._add("slanders", start, self.cleaned(node, hit), node)
+                if event.traits is PLUG_IN:
+                    self._add("unconfined", start, self.cleaned(node, hit), node)
             case "sensor":
                 self._add("broken", start, until, node)
                 self._add("mending", start, until + MENDING, node)

@@ -33,8 +33,7 @@ class Setting:
         graph, always = self.graph, np.ones(len(timeline.starts), bool)
         self.robust = is_robust(case.island, case.settings.control.f)
         self.left = self._crowding(timeline.healthy) | {
-            "healthy_majority": (2 * timeline.healthy.sum(axis=1) <= graph.size)
-            & ~(timeline.healthy | timeline.dormant).all(axis=1)
+            "healthy_majority": (2 * timeline.harmless.sum(axis=1) <= graph.size)
             & (not self.robust),
             "size": always & (graph.size > MOST_CONTROLLERS),
             "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),

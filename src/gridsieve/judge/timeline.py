@@ -48,7 +48,10 @@ class Timeline(Stretches):
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)
         self.stopped = self._any("stopped", graph.size)
-        self.dormant = self._any("dormant", graph.size)
+        # One that has long been down looks healthy, unless another liar may speak with its key.
+        dormant = self._any("dormant", graph.size)
+        borrows = (self._any("unconfined", graph.size) & ~dormant).any(axis=1, keepdims=True)
+        self.harmless = self.healthy | dormant & (self.honest | ~borrows)
         self.away = self._any("away", graph.size)
         self.running = ~self.stopped & ~self.away
         self.queued = self._any("queued", graph.size)
@@ -93,6 +96,7 @@ class Timeline(Stretches):
         self.delay = ordered + spike * (network.spike_rate == 1)
 
         self.altered = self._any("altered", graph.edges)
+        self.tapped = self.altered & (case.settings.control.policy != "screened")  # which drops it
         cut = self._any("cut", graph.edges)
         passes = self.running[:, graph.observer] & self.running[:, graph.subject]
         self.unfit = self._any("unfit", graph.edges)

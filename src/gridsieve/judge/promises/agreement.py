@@ -238,7 +238,7 @@ class Agreement(Check):
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
         unwell = quiet & accompanied & chunk.present & (chunk.status != OK)
         self.ledger.sweep(chunk, "a connected node is ok", unwell, describe_status)
-        mates = self._mates[chunk.stretch] & ~self.timeline.altered[chunk.stretch]
+        mates = self._mates[chunk.stretch] & ~self.timeline.tapped[chunk.stretch]
         wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
         mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
         self.ledger.sweep(

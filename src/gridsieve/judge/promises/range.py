@@ -106,16 +106,22 @@ def _crossing(setting: Setting, stretch: int, wary: Array) -> Array:
     """By node: the rounds until it can be sure that its whole piece has some news.
 
     A delay spike that is no fault may hold the news up on each hop, and on the one into the piece.
+    It need not wait so long if the answers of all are sure to come sooner.
     A compromised node may pass for a healthy one, so the piece may seem to go on through it, but
     not over the ``wary`` edges. A node needs as long as for `hold` to know that it is alone.
     """
     timeline, graph = setting.timeline, setting.graph
     bonds, across = timeline.bonds[stretch], np.zeros(graph.size, int)
-    for usable in (bonds, bonds | timeline.connects[stretch] & ~wary & ~wary[graph.back]):
+    seeming = bonds | timeline.connects[stretch] & ~wary & ~wary[graph.back]
+    for usable in (bonds, seeming):
         (piece,) = graph.pieces(usable[None])
         across = across.clip((graph.eccentricity(usable) * (piece[:, None] == piece)).max(axis=1))
     resent = tries((timeline.loss[stretch] * bonds).max(initial=0))
-    result: Array = np.maximum((across + 1) * (TIMELY + 1) + resent, NOTICE)
+    rounds = (across + 1) * (TIMELY + 1)
+    if (seeming == bonds).all() and not setting.case.live:
+        flight = (timeline.flight[stretch] * timeline.in_reach[stretch]).max(initial=0)
+        rounds = rounds.clip(max=NOTICE + 2 * across * (resent + flight))
+    result: Array = np.maximum(rounds + resent, NOTICE)
     return result
 
 

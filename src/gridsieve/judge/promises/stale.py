@@ -175,8 +175,7 @@ def _tapped(chunk: Chunk) -> Array:
     """The edges on which a man in the middle alters a timely message that may be taken."""
     timeline = chunk.setting.timeline
     is_open = chunk.rounds[:, None] <= timeline.heard_until[chunk.stretch]
-    is_open &= chunk.setting.case.settings.control.policy != "screened"
-    result: Array = timeline.altered[chunk.stretch] & is_open
+    result: Array = timeline.tapped[chunk.stretch] & is_open
     return result
 
 
