@@ -17,9 +17,9 @@ A very long warm-up, a limit that is narrowest in the middle, and a program that
 
 - One more detector, the scout, hears the whole lie from the first event to the last, up to 160 rounds ahead of the run. Each objection takes a fifth off the lie. It costs at most four imagined rounds in a real one.
 - False readings are tried like false estimates, and the imagined detector hears all its neighbors.
-- An objection counts only if the truth does not meet it too. A model that tested this had a check for a stuck sensor, which fired in the noiseless imagined grid. The lie shrank to nothing, and a useless detector held. Another model then hid a real limit behind such a check, so the liar's imagined readings now move by a millionth. A check that asks for more noise still hides it.
+- An objection counts only if the truth does not meet it too. A model that tested this had a check for a stuck sensor, which fired in the noiseless imagined grid. The lie shrank to nothing, and a useless detector held. Another model then hid a real limit behind such a check, so I moved the liar's imagined readings by a millionth. That was too little for other checks.
 
-**What failed.** I ran the trials on copies of a screening program, and the example no longer caught a steady `stealth`. That model showed that the 56 copies spoil a program's log, fail on its device, and cost a live restart its verdict. So I took that back, and `test_stealth_stays_within_what_the_program_accepts` is still expected to fail.
+**What failed.** I ran the trials on copies of a screening program, and the example no longer caught a steady `stealth`. That model showed that the 56 copies spoil a program's log, fail on its device, and cost a live restart its verdict. So I took that back.
 It also found that I had called `prepare` before `judge`, and had left the other neighbors' fields at 0.
 And the added trials made a live restart too slow for a detector of 0.2 ms. Hurried ones now leave the event's end to the scout, and have a shorter lead-in. The scout's objections first counted from the attack's start; now they do from 160 rounds before each.
 
@@ -27,4 +27,6 @@ I wanted the scout to replace the two trials at the ends, and the 6,000 rounds. 
 
 The tests are in `test_attacks_and_plug_ins.py`.
 
-**Still open.** The imagined grid does not answer the lie. Where a detector lets a large voltage lie pass, the real grid runs away, and that can give the liar away: `test_stealth_knows_what_its_lie_does_to_the_grid`. After an injection or a restart, the scout has also counted fewer calls than the real detectors.
+[A later entry](stealth-told-lies-that-it-had-not-tried.md) has the program, the noise and the grid's answer.
+
+**Still open.** After an injection or a restart, the scout has counted fewer calls than the real detectors. The expected failure is `test_hurried_trials_know_a_detector_that_counts_its_calls`.

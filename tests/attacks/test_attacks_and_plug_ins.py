@@ -130,9 +130,13 @@ def test_stealth_lies_to_a_detector_that_compares_its_neighbors():
     assert share_lie(done) > 0.01 and done.verdict.liars[0].fate == "unnoticed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its imagined grid stays at rest")
 def test_stealth_knows_what_its_lie_does_to_the_grid():
     assert proofs(run([STEALTH], "observer")) == set()
+
+
+def test_one_objection_that_lingers_does_not_talk_the_lie_down_to_nothing():
+    done = run([STEALTH], f"{PLUG_INS}:Resentful")
+    assert share_lie(done) > 0.05 and done.verdict.liars[0].fate == "unnoticed"
 
 
 def test_a_command_that_is_no_number_tests_nothing():
@@ -168,5 +172,28 @@ def test_hurried_trials_are_few():
     assert 1000 < len(calls) < 4500
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copies have had fewer calls")
+def test_hurried_trials_know_a_detector_that_counts_its_calls():
+    judged = []
+
+    class Counting(Average):
+        calls = 0
+
+        def judge(self, own, neighbor):
+            self.calls += 1
+            judged.append(self.calls > 500)
+
+    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}]}
+    scenario = gridsieve.build(tables | {"event": [STEALTH | {"at": 700}]})
+    kit = outfit.kits(scenario, b"secret")[1]
+    controller = Controller(kit.site, kit.keys, Counting(kit.site, {}), 1, None, [])
+    Malware(scenario, scenario.islands[0], controller, hurried=True)
+    assert any(judged)
+
+
 def test_a_check_for_stuck_readings_hides_no_limit_from_stealth():
     assert 0.05 < share_lie(run([STEALTH], f"{PLUG_INS}:StuckOrFar")) < 0.2
+
+
+def test_nor_does_one_that_asks_for_the_noise_of_the_data_sheet():
+    assert 0.05 < share_lie(run([STEALTH], f"{PLUG_INS}:QuietOrFar")) < 0.2

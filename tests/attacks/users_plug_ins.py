@@ -136,3 +136,32 @@ class StuckOrFar(Average):
         if sent.share == neighbor.previous.share or abs(sent.est_share - own.est_share) > 0.2:
             return Finding(SUSPECT, "stuck or far")
         return None
+
+
+class QuietOrFar(Average):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.moved_at = [0] * len(site.neighbors)
+
+    def judge(self, own, neighbor):
+        sent, slot = neighbor.message, neighbor.slot
+        if abs(sent.share - neighbor.previous.share) > self.site.make.accuracy.current_noise / 2:
+            self.moved_at[slot] = own.round
+        if own.round - self.moved_at[slot] > 30 or abs(sent.est_share - own.est_share) > 0.2:
+            return Finding(SUSPECT, "quiet or far")
+        return None
+
+
+class Resentful(Average):
+    """Two lies that pass alone fail together, and it holds that against their sender for long."""
+
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.until = [0] * len(site.neighbors)
+
+    def judge(self, own, neighbor):
+        sent, slot = neighbor.message, neighbor.slot
+        off = abs(sent.est_share - own.est_share) + 10 * abs(sent.est_voltage - own.est_voltage)
+        if own.round > 100 and off > 0.3:
+            self.until[slot] = own.round + 100
+        return Finding(SUSPECT, "it was far") if own.round < self.until[slot] else None

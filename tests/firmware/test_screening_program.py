@@ -62,7 +62,6 @@ def test_stealth_starts_no_further_copy_of_the_program(tmp_path):
     assert len((tmp_path / "log-2").read_text().splitlines()) <= 450
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stealth cannot try out a program")
 def test_stealth_stays_within_what_the_program_accepts(tmp_path):
     stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
     assert example(tmp_path, event=[stealth], rounds=400).verdict.liars[0].fate == "unnoticed"

@@ -4,9 +4,10 @@ This is what knowing the code amounts to, and it works on a user's own policy as
 """
 
 from bisect import bisect
+from math import inf, sin, sqrt
 from typing import Final, final
 
-from gridsieve.attacks.attack import Attack
+from gridsieve.attacks.attack import Attack, Pair
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
@@ -23,7 +24,6 @@ _CREEP: Final = 40  # rounds over which it is brought in
 _REHEARSED: Final = 6000  # of the run's first rounds, at most, are played before a trial
 _HURRIED: Final = 100  # or so many while the clock runs, when long trials would cost rounds
 _SHORT_LEAD_IN: Final = 20  # likewise
-_DITHER: Final = 1e-6  # or the liar's sensors would look stuck
 _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
 
 
@@ -44,6 +44,7 @@ class Trials:
         self._hurried, self._lead_in = hurried, _SHORT_LEAD_IN if hurried else _LEAD_IN
         self._forgiven: dict[Lie, bool] = {}
         self._reached: dict[Lie, float] = {}
+        self._dragged: dict[Lie, float] = {}
         self._scouts: dict[Lie, list[_Trial]] = {}  # each with one that hears the truth
 
     def forgives(self, attack: Attack, lie: Lie, rounds: int = 1) -> bool:
@@ -62,6 +63,18 @@ class Trials:
             self._reached[lie] = self._bisect(attack, lie)
         return self._reached[lie]
 
+    def drag(self, attack: Attack, lie: Lie) -> float:
+        """How many times its reach this lie may grow, as all other estimates follow it."""
+        if lie not in self._dragged:
+            reach, times = self.reach(attack, lie), 1.0
+            while 0.0 < times * reach < 1.0 and all(
+                self._trial(attack, lie, start, followed=True).passes(2.0 * times * reach)
+                for start in self._starts(_LONG)
+            ):
+                times *= 2.0
+            self._dragged[lie] = times if times * reach < 1.0 else inf
+        return self._dragged[lie]
+
     def scout(self, attack: Attack, lie: Lie) -> float:
         """The fraction of this lie that passes for the time being. Call it once in each round."""
         is_new = lie not in self._scouts
@@ -71,7 +84,8 @@ class Trials:
         trial.round = control.round = max(trial.round, attack.round)
         goal = self._played if is_new else min(trial.round + 2, attack.round + _LONG)
         while trial.link and trial.round < min(goal, self._until - 1):
-            if trial.objects(trial.crept()) > control.objects(0.0):
+            lies = trial.link.liar.doubt is None  # an objection that lingers counts only once
+            if trial.objects(trial.crept() if lies else 0.0) > control.objects(0.0) and lies:
                 trial.size *= _RETREAT
                 trial.retreats.append(trial.round)
                 trial.link.judge.note_reinstatement(trial.link.own, trial.link.liar)
@@ -97,12 +111,12 @@ class Trials:
         first = max(min(self._first, self._rounds - 1 - length), _LEAD_IN)
         return [first] if self._hurried else sorted({first, max(first, self._until - 1 - length)})
 
-    def _trial(self, attack: Attack, lie: Lie, start: int) -> "_Trial":
+    def _trial(self, attack: Attack, lie: Lie, start: int, followed: bool = False) -> "_Trial":
         """A new detector that has heard the truth up to this round."""
         judge, lead_in = attack.new_policy(), start - self._lead_in
         if not judge.site.neighbors or type(judge).judge is Policy.judge:
             return _Trial(None, lie, start)
-        trial = _Trial(_Link(attack, judge), lie, start)
+        trial = _Trial(_Link(attack, judge, followed), lie, start)
         for round in [*range(min(lead_in, self._played)), *range(lead_in, start)]:
             trial.round = round
             trial.objects(0.0)
@@ -137,7 +151,8 @@ class _Trial:
 class _Link:
     """A detector, and the one neighbor that it judges. The others are heard, and at rest."""
 
-    def __init__(self, attack: Attack, judge: Policy) -> None:
+    def __init__(self, attack: Attack, judge: Policy, followed: bool) -> None:
+        self._followed = followed  # all estimates go along with the liar's
         self._scores: list[tuple[int, str, float]] = []
         self.judge, self.own = judge, Own(judge.site, self._scores)
         self.liar = self.own.neighbors[0]
@@ -146,16 +161,19 @@ class _Link:
 
     def objects(self, round: int, lie: Lie) -> bool:
         judge, own, liar, sender = self.judge, self.own, self.liar, self._sender
-        mine, message = _at_rest(judge, own, round + 1), _at_rest(sender, self._theirs, round)
+        told = _VOLTAGE + lie[0], _SHARE + lie[1]
+        believed = told if self._followed else (_VOLTAGE, _SHARE)
+        mine = _at_rest(judge, own, round + 1, believed)
+        message = _at_rest(sender, self._theirs, round, believed)
         sender.prepare(self._theirs, message)
-        message.est_voltage, message.est_share = _VOLTAGE + lie[0], _SHARE + lie[1]
-        noise = _DITHER * (round % 2)
-        message.voltage, message.share = _VOLTAGE + lie[2] + noise, _SHARE + lie[3] + noise
+        message.est_voltage, message.est_share = told
+        message.voltage, message.share = message.voltage + lie[2], message.share + lie[3]
         message.reference = message.voltage + sender.site.make.droop * message.share
         liar.note_previous(liar.adopt(message, own.round, True))
         for other in own.neighbors[1:]:
-            truth = _at_rest(sender, self._theirs, round)
-            truth.sender, truth.est_voltage, truth.est_share = other.index, _VOLTAGE, _SHARE
+            truth = _at_rest(sender, self._theirs, round, believed)
+            truth.sender = other.index
+            truth.est_voltage, truth.est_share = believed
             for name in sender.fields():
                 truth[name] = message[name]
             other.note_previous(other.adopt(truth, own.round, True))
@@ -165,24 +183,33 @@ class _Link:
         return liar.doubt is not None
 
 
-def _at_rest(policy: Policy, own: Own, round: int) -> Message:
+def _noise(draw: int) -> float:
+    """With a deviation of 1, and the same in each trial."""
+    return sqrt(2.0) * sin(float(draw * draw))
+
+
+def _at_rest(policy: Policy, own: Own, round: int, estimates: Pair) -> Message:
     """Show a policy its node in the imagined grid. Gives the node's message, not yet prepared."""
     site = policy.site
     own.round, own.joined, own.blind = round, True, False
     own.setpoint = setpoint = _VOLTAGE + site.make.droop * _SHARE
     lines = [0.0] * len(site.grid.feeders[site.index])
-    own.sample = Sample(round, _VOLTAGE, _SHARE, setpoint, setpoint, lines)
+    voltage = _VOLTAGE + site.make.accuracy.voltage_noise * _noise(2 * round)
+    share = _SHARE + site.make.accuracy.current_noise * _noise(2 * round + 1)
+    own.sample = Sample(round, voltage, share, setpoint, setpoint, lines)
     own.steady_voltage, own.steady_share = _VOLTAGE, _SHARE
-    own.say(_VOLTAGE, _SHARE)
+    own.say(*estimates)
     board = own.board
     board.majority, board.median_share = True, _SHARE
     board.low_share = board.high_share = _SHARE
     for entry in board.entries:
         entry.date, entry.voltage, entry.share, entry.counted = round, _VOLTAGE, _SHARE, True
     m = Message(site.index, 1, round, round)
-    m.voltage = m.lowest_voltage = m.highest_voltage = _VOLTAGE
-    m.last_voltage = m.input_voltage = m.low_voltage = m.high_voltage = _VOLTAGE
-    m.share = m.last_share = m.input_share = m.aim_share = m.low_share = m.high_share = _SHARE
+    m.voltage = m.lowest_voltage = m.highest_voltage = voltage
+    m.last_voltage, m.last_share = estimates
+    m.input_voltage = m.low_voltage = m.high_voltage = _VOLTAGE
+    m.share = share
+    m.input_share = m.aim_share = m.low_share = m.high_share = _SHARE
     m.reference = m.setpoint_before = m.setpoint_after = setpoint
     m.name_fields(policy.fields())
     return m

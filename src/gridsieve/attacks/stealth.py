@@ -1,6 +1,6 @@
 """The attack that sends each neighbor the worst that its screen accepts."""
 
-from math import sqrt
+from math import copysign, sqrt
 from typing import ClassVar, Final, final
 
 from msgspec import structs
@@ -11,7 +11,7 @@ from gridsieve.attacks.dry_run import Lie, Trials
 from gridsieve.attacks.options import Strategy, Tactic
 from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING, Message
-from gridsieve.control.params import NOISE_SIGMAS, RANGE_WINDOW_ROUNDS
+from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE, NOISE_SIGMAS, RANGE_WINDOW_ROUNDS
 from gridsieve.control.readings.reading import Reading
 from gridsieve.control.sensing.doubts import refuted
 from gridsieve.control.sensing.ohm import ohm_room
@@ -78,6 +78,11 @@ class Stealth(Byzantine):
         trials: Trials | None = None,
     ) -> None:
         self._trials = trials or Trials([event], scenario.rounds, True)
+        neighbors = {island.nodes[index] for index in controller.site.neighbors}
+        # A program cannot be copied, so no lie can be tried on it.
+        self._can_try = all(
+            neighbors.isdisjoint(each.nodes) for each in scenario.programs if each.screens
+        )
         super().__init__(scenario, island, event, controller)
 
     def start(self) -> None:
@@ -96,16 +101,25 @@ class Stealth(Byzantine):
         ]
 
     def find_limits(self) -> None:
-        voltage, share = self.voltage_sign * _GROSS_VOLTAGE, self.share_sign * _GROSS_SHARE
+        most = GATE_VOLTAGE, GATE_SHARE, 0.0, 0.0  # what the stock screen allows anybody
+        if self._can_try:
+            most = _GROSS_VOLTAGE, _GROSS_SHARE, _GROSS_VOLTAGE, _GROSS_SHARE
+        voltage, share = self.voltage_sign * most[0], self.share_sign * most[1]
         lies: list[Lie] = [(voltage, 0.0, 0.0, 0.0), (0.0, share, 0.0, 0.0)]
+        self.drags = [self._trials.drag(self, lie) for lie in lies]
         # A patient detector lets one jump pass, so a short burst can go beyond its tolerance.
-        self.patient = all(self._trials.forgives(self, lie) for lie in lies)
+        self.patient = self._can_try and all(self._trials.forgives(self, lie) for lie in lies)
         margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
-        lies += [(0.0, 0.0, voltage, 0.0), (0.0, 0.0, 0.0, share)]
+        readings = self.voltage_sign * most[2], self.share_sign * most[3]
+        lies += [(0.0, 0.0, readings[0], 0.0), (0.0, 0.0, 0.0, readings[1])]
         parts = [self._trials.reach(self, lie) for lie in lies]
         read = [1.0 if part == 1.0 else _WARY_MARGIN * part for part in parts[2:]]
-        self.voltage_lie, self.share_lie = margin * parts[0] * voltage, margin * parts[1] * share
-        self.lie: Lie = self.voltage_lie, self.share_lie, read[0] * voltage, read[1] * share
+        voltage, share = margin * parts[0] * voltage, margin * parts[1] * share
+        readings = read[0] * readings[0], read[1] * readings[1]
+        joint = self._trials.reach(self, (voltage, share, readings[0], readings[1]))
+        part = 1.0 if joint == 1.0 else margin * joint
+        self.voltage_lie, self.share_lie = part * voltage, part * share
+        self.lie: Lie = self.voltage_lie, self.share_lie, part * readings[0], part * readings[1]
         self.size = self._trials.scout(self, self.lie)
         self.bursts = self.timing == "ambush" and margin == _MARGIN
         burst = _BURST * self.voltage_lie, _BURST * self.share_lie, 0.0, 0.0
@@ -187,9 +201,20 @@ class Stealth(Byzantine):
         """From the truth to the full lie, which is measured from the receiver's estimates."""
         truth, theirs, level = self.truth, self.heard(slot) or self.truth, self.level
         burst = _BURST if self.bursts and self.round - self.disturbed_at < _BURST_ROUNDS else 1.0
-        voltage = theirs.est_voltage + burst * self.size * self.voltage_lie - truth.est_voltage
-        share = theirs.est_share + burst * self.size * self.share_lie - truth.est_share
+        lie = burst * self.size * self.voltage_lie, burst * self.size * self.share_lie
+        voltage = _step(truth.est_voltage, theirs.est_voltage, truth.voltage, lie[0], self.drags[0])
+        share = _step(truth.est_share, theirs.est_share, truth.share, lie[1], self.drags[1])
         return truth.est_voltage + level * voltage, truth.est_share + level * share
 
     def passes(self, reading: Reading) -> bool:
         return self.voltage_sign * (reading.voltage - self.truth.est_voltage) > 0
+
+
+def _step(honest: float, theirs: float, reading: float, lie: float, drag: float) -> float:
+    """From the honest estimate to the false one, which stays within ``drag`` lies of the reading.
+
+    The receiver follows a lie, so one that is measured from it alone would grow beyond any trial.
+    """
+    sign = copysign(1.0, lie)
+    room = max(sign * (reading - honest) + drag * abs(lie), 0.0) if lie else 0.0
+    return sign * min(sign * (theirs + lie - honest), room)
