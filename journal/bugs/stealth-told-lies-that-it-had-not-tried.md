@@ -28,3 +28,4 @@ These are 30 fresh runs of each, from before those two mends, on 4 to 7 nodes, w
 
 **Open.** A program that is stricter than that small lie still catches it, and may miss a smaller one.
 The imagined plant still does not answer. Twelve liars above were noticed, all in runs that were `broken` anyway. I did not trace those twelve.
+A fixed band on the estimates, such as 0.95 to 1.05, also still isolates it. That has no test.

@@ -197,3 +197,9 @@ def test_a_check_for_stuck_readings_hides_no_limit_from_stealth():
 
 def test_nor_does_one_that_asks_for_the_noise_of_the_data_sheet():
     assert 0.05 < share_lie(run([STEALTH], f"{PLUG_INS}:QuietOrFar")) < 0.2
+
+
+@pytest.mark.parametrize("detector", ["Unforgiving", "PowerOrFar"])
+def test_neither_a_lasting_mark_nor_a_field_of_the_readings_spoils_the_trials(detector):
+    done = run([STEALTH], f"{PLUG_INS}:{detector}")
+    assert share_lie(done) > 0.02 and done.verdict.liars[0].fate == "unnoticed"

@@ -165,3 +165,27 @@ class Resentful(Average):
         if own.round > 100 and off > 0.3:
             self.until[slot] = own.round + 100
         return Finding(SUSPECT, "it was far") if own.round < self.until[slot] else None
+
+
+class Unforgiving(Average):
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        off = abs(sent.est_share - own.est_share) + 10 * abs(sent.est_voltage - own.est_voltage)
+        far = own.round > 100 and off + abs(sent.share - own.sample.share) > 0.3
+        return Finding(HIJACKED, "it was far") if far else neighbor.doubt
+
+
+class PowerOrFar(Average):
+    def fields(self):
+        return ("power",)
+
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        message["power"] = message.voltage * message.share
+
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        wrong = abs(sent["power"] - sent.voltage * sent.share) > 1e-4
+        if own.round > 100 and (wrong or abs(sent.est_share - own.est_share) > 0.1):
+            return Finding(SUSPECT, "wrong or far")
+        return None
