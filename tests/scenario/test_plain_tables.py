@@ -303,6 +303,18 @@ def test_nor_does_a_column_for_all_that_is_added_to_an_expanded_scenario(site, d
     assert (drawn(built, "mill"), drawn(built)) == ([-4] * 4, [52] * 4)
 
 
+@pytest.mark.parametrize("beside", [[], [{"file": "all.csv"}]], ids=["alone", "beside all"])
+@pytest.mark.parametrize("nodes, kw", [({"nodes": ["shops/mill"]}, -2), ({"island": "shops"}, -4)])
+def test_a_negative_load_under_a_generation_profile_is_generation(site, beside, nodes, kw):
+    files = {"buses.csv": BOTH.replace("mill,,,4", "mill,,-4,"), "p.csv": "time,shop\n0,1"}
+    tables = scenario.to_dict(site.build(files))
+    (site.folder / "sun.csv").write_text("time,mill\n0,4")
+    (site.folder / "all.csv").write_text("time,all\n0,2")
+    tables["profile"] = [{"file": "sun.csv", "drives": "generation"}, *beside]
+    tables["event"] = [{"at": 100, "do": "load", "scale": 0.5} | nodes]
+    assert drawn(scenario.from_dict(tables, base=site.folder), "mill") == [-4, kw, kw, kw]
+
+
 def test_a_shortened_scenario_means_the_same_when_it_is_read_again(site):
     files = {"buses.csv": BOTH, "p.csv": "time,mill\n00:00,2"}
     events = [{"at": 100, "do": "load", "island": "shops", "scale": 2}]

@@ -76,6 +76,11 @@ def test_an_energy_is_that_of_one_row(site):
         *("Load (kX)", "P (0.1 kW)", "P (kW x100)", "PV (kW/kWp)", "Load (\u5343\u74e6)"),
         *("Last in Kilowattstunden", "Carga (kilovatios)", "Charge (mégawatts)", "I (ampères)"),
         *("Load (amp hours)", "Load (thousands)", "Load (thousands of kW)", "kW in tenths"),
+        *("P (x0.1 kW)", "P (kW \u00d70.1)", "P ('000 kW)", "P (10^3 kW)", "P (10³ kW)"),
+        *("P (kW 000s)", "P [kW*1e-3]", "P in 1000 kW", "P (kW x10^-2)", "P (1 000 kW)"),
+        *("Load (terawatts)", "Load (TWh)", "Load (deciwatts)", "Load (dBm)", "Gas (decatherms)"),
+        *("Load (kilovoltamperes)", "Load (coulombs)", "Heat (British thermal units)", "E (ktoe)"),
+        *("Chiller (tons of refrigeration)", "Work (foot-pounds)", "E (tonnes of oil equivalent)"),
     ],
 )
 def test_a_unit_that_is_no_power_or_is_unknown_is_not_taken_for_kilowatts(site, heading):
@@ -91,12 +96,19 @@ def test_a_unit_that_is_no_power_or_is_unknown_is_not_taken_for_kilowatts(site, 
         *("Pump (B)", "Pump (north)", "Roof (SW)", "Load (avg)", "Load (L1)", "Load (15 min)"),
         *("Load (min)", "Shop [Main]", "Shop [2]", "HP load", "shop_hp", "MV feeder", "Block J"),
         *("Feeder 11 kV", "Import/Export", "Shop (A/C)", "WH north", "Load (HVAC)", "Boston MA"),
+        *("Load (microwave)", "Load (megastore)", "Load (lamps)", "Load (barn)", "Load (yard)"),
         *("Load (kitchen)", "Load (Furlongs)"),  # a farm, or a unit: nothing in the table says
     ],
 )
 def test_a_word_that_is_part_of_a_name_is_no_unit(site, heading):
     text = table(f"time,{heading}", HOURS, [1, 2, 3, 4])
     assert site.day(text, columns={"shop": heading}) == [10, 20, 30, 40] and not site.notes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like Load (lamps)")
+def test_any_unit_that_is_written_as_a_word_is_refused_by_name(site):
+    with pytest.raises(InputError, match="furlongs"):
+        site.day(table("time,Load (furlongs)", HOURS), columns={"shop": "Load (furlongs)"})
 
 
 @pytest.mark.parametrize("letter", "ABJVW")
@@ -247,6 +259,24 @@ def test_but_any_other_end_makes_it_another_name(site, heading):
 def test_a_span_of_time_is_read_as_its_start(site, date, span):
     spans = "|".join(date + span.format(hour, hour + 1) for hour in range(4))
     assert site.day(table("time,shop", spans), **KW) == DAY
+
+
+@pytest.mark.parametrize("date", ["2026-01-2{} ", "2{}.01.2026 "])
+def test_so_are_two_spans_a_day(site, date):
+    spans = [date.format(day) + span for day in (1, 2) for span in ("06:00-18:00", "18:00-06:00")]
+    assert site.day(table("time,shop", "|".join(spans)), **KW, compress=12 * 3600) == DAY
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        "2026-03-02 06:00-07:00|2026-03-02 07:00-08:00",
+        "2026-11-01 01:00-07:00|2026-11-01 01:00-08:00",  # as Los Angeles puts its clocks back
+        "2026-03-02 01:00:00-07:00|2026-03-02 01:00:00-08:00",
+    ],
+)
+def test_two_rows_are_spans_unless_they_are_written_as_a_zones_times(site, times):
+    assert site.day(table("time,shop", times, [5, 7]), **KW) == [5, 7, 7, 7]
 
 
 def test_but_times_of_several_zones_are_not(site):

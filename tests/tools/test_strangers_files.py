@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from gridsieve import judge
+from gridsieve import judge, load
 from gridsieve.errors import InputError
 from gridsieve.gathering import absent, checkpoints
 from gridsieve.judge.island import IslandJudge
@@ -142,6 +142,18 @@ def test_a_profile_just_inside_the_limit_takes_little_memory(shell):
     repeat(shell.folder / "p.parquet", pa.table({"all": np.ones(10**6)}), 100)
     (shell.folder / "s.toml").write_text(NAMING["profile"].format("p.parquet"))
     assert "unpacked, it is larger" in refusal(shell, "check", "s.toml")
+
+
+TOO_LONG = pytest.mark.xfail(strict=True, raises=InputError, reason="all rows are held at once")
+
+
+@pytest.mark.parametrize("days", [366, pytest.param(731, marks=TOO_LONG)])
+def test_a_sound_profile_of_each_second_is_read_however_well_it_packs(tmp_path, days):
+    repeat(tmp_path / "p.parquet", pa.table({"all": np.repeat([0.5, 0.75], 43_200)}), days)
+    text = f"rounds = {2 * days}\n{NAMING['profile'].format('p.parquet')}compress = 4_320_000\n"
+    (tmp_path / "s.toml").write_text(text)
+    (series,) = load(tmp_path / "s.toml", notify=lambda _: None).series
+    assert np.frombuffer(series.values).tolist() == [0.5, 0.75] * days
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ from contextlib import suppress
 from datetime import datetime, timedelta
 from itertools import product, takewhile
 from typing import TypeVar
+from zoneinfo import ZoneInfo, available_timezones
 
 T = TypeVar("T")
 
@@ -23,6 +24,9 @@ _WORD = r"[^\W\d_]+"
 _ZONE_NAME = re.compile(r"(?<![A-Z])[A-Z]{3,5}(?![A-Z])")
 _FRACTION = re.compile(r"^[\d-]{8,10}\D\d\d(:?\d\d)?[.,]")  # 08.15, which ISO takes for 08:09
 _SPAN = re.compile(r"(?P<date>.*?)(?P<start>{0}) ?[-\u2013] ?(?P<end>{0})".format(r"\d\d?(:\d\d)+"))
+_TWO_CLOCKS = re.compile(  # ISO needs no colon, as in 06-07. No span has seconds in its start alone
+    r"(?P<start>\d\d?(:\d\d)+|(?<=\d[ T_])\d+) ?[-\u2013] ?(?P<end>[\d:]+)$"
+)
 _DAY_MINUTES = 1440
 _CLOCK = re.compile(
     r"(?<!\d)\d\d?([:h])\d\d(:\d\d)?(?:([.,])\d+)?(?:(\s?)[aApP](?:\.\s?[mM]\.|[mM]\b))?"
@@ -39,15 +43,21 @@ def sample(rows: Sequence[T]) -> list[T]:
 
 
 def may_be_spans(texts: Sequence[str]) -> bool:
-    """As 06:00-07:00 is, if there are more ends than a zone has offsets: one a day, two a year."""
+    """As 06:00-07:00 is, if the ends differ, and not as the offsets of any real zone do."""
     some = [*texts[:_SAMPLE], *sample(texts)]
-    if (
-        len({one.utcoffset() for text in some if (one := parse(None, text)) and one.utcoffset()})
-        > 2
-    ):
-        return True  # ISO needs no colon, as in 06-07
-    spans = [*filter(None, map(_SPAN.fullmatch, some))]
-    return len({span["end"] for span in spans}) > 1 + any(span["date"] for span in spans)
+    pairs = filter(None, map(_TWO_CLOCKS.search, some))
+    ends = {pair["end"] for pair in pairs if len(pair["start"]) <= len(pair["end"]) + 1}
+    return len(ends) > 1 and not any(_of_one_zone(one, some) for one in (None, *formats(some)))
+
+
+def _of_one_zone(format: str | None, texts: Sequence[str]) -> bool:
+    moments = [one for text in texts if (one := parse(format, text)) and one.utcoffset()]
+    with suppress(OverflowError):
+        return bool(moments) and any(
+            all(one.astimezone(zone).utcoffset() == one.utcoffset() for one in moments)
+            for zone in map(ZoneInfo, available_timezones())
+        )
+    return False
 
 
 def starts(texts: Sequence[str]) -> list[str] | None:

@@ -30,8 +30,23 @@ def _only_generating(islands: Iterable[Island]) -> dict[str, Bus]:
 def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
     """The buses that generate, and start with no load."""
     generating = _driven(all_series, "generation_kw")
-    buses = _buses(islands).items()
+    buses = _as_meant(islands, generating).items()
     return {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
+
+
+def _as_meant(islands: Iterable[Island], generating: set[str]) -> dict[str, Bus]:
+    """The buses. Where a profile gives the generation, a negative load is its starting value."""
+
+    def meant(bus: Bus, volts: float) -> Bus:
+        given = min(bus.load_kw, 0.0) + min(bus.load_a, 0.0) * volts / 1000
+        drawn = replace(bus, load_kw=max(bus.load_kw, 0.0), load_a=max(bus.load_a, 0.0))
+        return replace(drawn, generation_kw=bus.generation_kw - given)
+
+    return {
+        node: meant(bus, island.volts) if node in generating else bus
+        for island in islands
+        for node, bus in _buses([island]).items()
+    }
 
 
 def _driven(all_series: list[Series], drives: str) -> set[str]:
@@ -119,24 +134,19 @@ def settle(
 
     A profile gives a load to the buses in `drawing`, whatever the series hold of it.
     """
-    generating, buses = _driven(all_series, "generation_kw"), _buses(islands)
+    buses = _as_meant(islands, _driven(all_series, "generation_kw"))
     if not _concerned(buses, all_series):
         return islands, all_series
     apart = _apart(buses, all_series, drawing)
 
-    def settled(island: Island, bus: Bus) -> Bus:
-        node = f"{island.name}/{bus.name}"
+    def settled(node: str) -> Bus:
+        bus = buses[node]
         if node not in apart and bus.generation_kw:
             return replace(bus, load_kw=-bus.generation_kw, generation_kw=0.0, only_generates=True)
-        if node not in apart or node not in generating:
-            return bus
-        # A negative load is generation, so it is what the profile replaces.
-        given = min(bus.load_kw, 0.0) + min(bus.load_a, 0.0) * island.volts / 1000
-        drawn = replace(bus, load_kw=max(bus.load_kw, 0.0), load_a=max(bus.load_a, 0.0))
-        return replace(drawn, generation_kw=bus.generation_kw - given)
+        return bus
 
     found = _negated(all_series, buses.keys() - apart, "generation_kw", "load_kw")
-    return [replace(one, buses=[settled(one, bus) for bus in one.buses]) for one in islands], found
+    return [replace(one, buses=[*map(settled, _buses([one]))]) for one in islands], found
 
 
 def unsettle(islands: Iterable[Island], all_series: list[Series]) -> list[Series]:

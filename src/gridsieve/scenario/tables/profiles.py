@@ -175,8 +175,8 @@ class _Reader:
             )
 
     def sparing(self, sources: set[str]) -> Iterator[Series]:
-        """Its series. A factor for `all` is not for buses that only generate."""
-        spared = sources & self._unnamed if self._drives == "load_factor" else set()
+        """Its series. A multiple for `all` is not for buses that only generate."""
+        spared = sources & self._unnamed if self._unit == "scale" and not self._limit else set()
         for series in self.series:
             if nodes := [node for node in series.nodes if node not in spared]:
                 yield replace(series, nodes=nodes)
@@ -394,13 +394,15 @@ class _Reader:
                 raise (self._place / "start").error("after the table's last row")
         kept, late, passed_over, last = {}, 0, 0, 0
         for key, found in seconds.items():
-            with np.errstate(over="ignore"):
-                passed = 1000 * (found - zero) / profile.compress / settings.round_ms
-            rounds = (profile.at or 0) + np.rint(passed.clip(0, 1e18)).astype(np.int64)
-            rows = np.flatnonzero((np.diff(rounds, append=-1) != 0) & (rounds < settings.rounds))
+            with np.errstate(over="ignore"):  # in place from here on, as a table can be very long
+                rounds = 1000 * (found - float(zero)) / profile.compress / settings.round_ms
+            np.rint(rounds.clip(0, 1e18, out=rounds), out=rounds)
+            rounds += profile.at or 0
+            ends, within = np.append(rounds[:-1] != rounds[1:], True), rounds < settings.rounds
+            rows = np.flatnonzero(ends & within)
             kept[key] = rows, rounds[rows].astype(np.int32).tobytes()
-            late, last = late + int((rounds >= settings.rounds).sum()), max(last, rounds[-1])
-            shared = (np.diff(rounds) == 0) & (found[:-1] >= zero) & (rounds[1:] < settings.rounds)
+            late, last = late + int((~within).sum()), max(last, int(rounds[-1]))
+            shared = ~ends & within & (found >= zero)
             passed_over += int(shared.sum())
         span = last - (profile.at or 0)
         if passed_over and self._times and self._times.assumed and span < _FEWEST_ROUNDS:

@@ -55,11 +55,12 @@ def counted_by_name(table: Table, rows: Sequence[int], names: int) -> NDArray[np
 
 
 def _steps(table: Table, rows: Sequence[int], holes: list[Hole]) -> NDArray[np.float64]:
+    steps = np.arange(len(rows), dtype=np.float64)
     if holes:
         lines = listed([f"line {hole.line}" for hole in holes])
         table.note(f"a row without values is a step, through which the value before holds: {lines}")
-    before = np.searchsorted([hole.row for hole in holes], rows, "right")
-    return np.arange(len(rows), dtype=np.float64) + before
+        steps += np.searchsorted([hole.row for hole in holes], rows, "right")
+    return steps
 
 
 def check_times(
@@ -134,10 +135,10 @@ def _figures(time: str) -> list[float]:
 
 def check_headers(table: Table) -> None:
     """A header of numbered buses may come again, where files were joined, and look like values."""
-    rows = set(range(table.rows))
+    rows: range | set[int] = range(table.rows)
     for column, heading in enumerate(table.headings):
         cells = table.texts(column) if rows and heading[:1].isdigit() == bool(heading) else []
-        rows &= {row for row, cell in enumerate(cells) if cell == heading}
+        rows = {row for row, cell in enumerate(cells) if cell == heading and row in rows}
     if rows and len(table.headings) > 1:
         cause = "the header again, or values; delete it, or write one of them with a decimal mark"
         raise table.at(min(rows)).error(cause)

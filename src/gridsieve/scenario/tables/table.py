@@ -48,7 +48,7 @@ from gridsieve.system.unpacking import Allowance
 
 _HEAD_CHARACTERS = 2**22  # hold those rows
 _BULK_BYTES = 2**18  # from here on, Arrow's reader is worth a try
-_ROW_BYTES = 64  # that a reader works with, for a row's time and round
+_ROW_BYTES = 32  # that a reader works with, for a row's time and round
 _SAMPLE_CELLS = 20_000  # looked at to learn the decimal mark
 _UNIT_COLUMN = re.compile(r"(eng(ineering)?)?units?(ofmeasure(ment)?)?|uom|einheit|measurement")
 

@@ -26,6 +26,7 @@ _PREFIXES = {
     "centi": 0.01, "milli": 1e-3, "u": 1e-6, "μ": 1e-6, "micro": 1e-6, "n": 1e-9, "nano": 1e-9,
 }  # fmt: skip
 _LARGE, _SIDE = "[kmg]|kilo|mega|giga|milli", "(p|peak|ac|dc|el?|th)?"
+_ANY_PREFIX = "peta|tera|giga|mega|kilo|hecto|de[ck]a|deci|centi|milli|micro|nano|pico"
 _MULTIPLES = "(hundred|thousand|million)(th)?s|tenths"
 _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each takes, and its names
     (_LARGE, f"w{_SIDE}|watts?|va", "power", 1e-3),
@@ -56,6 +57,9 @@ _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each tak
     ("", "hp|bhp|horsepower|ps|tons?|tr|therms?|mmbtu|mbh|mah|m?bar|psi|lux|rpm|yd", "other", 1),
     ("", r"°\w?|deg[cf]?|(m|ft)[23]|sq(m|ft)", "other", 1),
     (_LARGE, r"(méga)?watt(s|stund|heur|or|uur|tim)\w*|vatios?|ampères?|calories?", "other", 1),
+    ("", rf"({_ANY_PREFIX})\w*(watt|amp|ampere|joule|therm|volt|hour)s?", "other", 1),
+    (_LARGE, "coulombs?|electronvolts?|ergs|footpounds?", "other", 1),
+    ("", "[tp]wh|db[mw]|[kmg]toe|oilequivalent|refrigerationton", "other", 1),
 ]
 _RATIOS: dict[tuple[Quantity, Quantity], tuple[Quantity, float]] = {
     ("power", "power"): ("fraction", 1),
@@ -97,6 +101,10 @@ _RESPELLINGS = {  # in this order
     r"(?i)(\b[km]?(wh?|va)\b.*) per[ -]unit\b": r"\1",  # for each of several devices
     r"(?i)\bp\.? ?u\b\.?|\bper[ -]unit\b": "pu",
     r"(?i)\bper cent": "percent",
+    r"(?i)\bbritish thermal unit": "btu",
+    r"(?i)\b(foot|electron)[ -](?=pound|volt)": r"\1",
+    r"(?i)\b(\w+ of )?oil equivalent": "oilequivalent",
+    r"(?i)\btons? of refrigeration|\brefrigeration tons?": "refrigerationton",
     r"(?i)‰|\bper mille\b": "permille",
     r"\bmV\b": "millivolt",
     r"\bw/(o\b| )": "with ",
@@ -122,9 +130,12 @@ _NO_UNIT = (
 )
 _END = re.compile(rf"(?i)(\W+({_QUALIFIER}))*\W*([(\[].*)?$")
 _BRACKET = r"(?i)[(\[](?!(?:{})\b)\w[^()\[\]]*[)\]]"  # that begins with none of these words
+_POWER_OF_TEN = re.compile(r"(?<!\d)10(?:(?:\^|\*\*)[+\u2212-]?\d+|\u207b?[¹²³\u2074-\u2079])")
+_STEP = r"0?[.,]0*1|1([,. ]?000)+|1e[+-]?\d+"  # as no rating is written
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
-    r"(?i)[(\[](0[.,]0*1|1,?000|1e-?\d+) ?[km]?w|(?<![a-z\d])[x\u00d7] ?10+\b|wh? ?[*/] ?10+\b"
-    rf"|\b({_MULTIPLES})\b"
+    rf"(?i)([(\[]|\bin )({_STEP}) ?[kmg]?w"
+    rf"|((?<![a-z\d])x|[\u00d7\u00f7]|wh? ?[x*/]) ?(10+|{_STEP})\b"
+    rf"|(?<![\w.,])(?<!\d[ '\u2019])000s?\b|\b({_MULTIPLES})\b"
 )
 _LIKE_A_SYMBOL = re.compile(
     r"\[(?![A-Z][a-z]{3})[^\W\d_]{2,}\]"
@@ -154,7 +165,7 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
     rating, as in ``Pump 5 kW``. Of equals the last counts. A `nameless` heading holds no bus's
     name, so a unit at its end is one.
     """
-    words, found = _respelled(heading, meant), []
+    words, found = _respelled(_POWER_OF_TEN.sub("1000", heading), meant), []  # any is refused
     likely = _COULD_BE.get(meant, _LIKE_POWER)
     for unit, start, end in _terms(words):
         before, after, word = words[:start], words[end:], words[start:end].lower()
