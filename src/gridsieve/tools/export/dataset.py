@@ -71,7 +71,10 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
     for chunk in read(setting, sent_values.cursor):
         rounds, new = chunk.rounds[chunk.new], chunk.new
         estimates = chunk.sent_voltage[new], chunk.sent_share[new]
-        sent = sent_values.sent(chunk, (*estimates, *readings.of(chunk)))
+        *sensed, lost = readings.of(chunk)
+        sent = sent_values.sent(chunk, (*estimates, *sensed))
+        # If only a faulty node's readings were null, that would give its label away.
+        sent.sensed_voltage[lost] = sent.sensed_share[lost] = np.nan
         # A neighbor that sent what no table has leaves the median unknown.
         unknown = (np.isnan(estimates[0]) & ~np.isnan(chunk.est_voltage[new])) & ~sent.lying
         unknown = graph.by_observer(np.logical_or, unknown[:, graph.subject], False)
@@ -81,7 +84,8 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
             words(np.zeros_like(held), [case.island.name]),
             words(np.tile(np.arange(graph.size), len(rounds)), graph.names),
             words(chunk.status[new], list(STATUS_NAMES)),
-            *(numbers(values, keep=sent.lying) for values in sent[: len(_SENT)]),
+            *(numbers(values, keep=sent.lying) for values in sent[:2]),
+            *(numbers(values, keep=sent.lying & ~lost[:, None]) for values in sent[2:4]),
             *(numbers(np.where(unknown, np.nan, _neighbors_median(graph, x))) for x in sent[:2]),
             numbers(chunk.est_voltage[new]),
             numbers(chunk.est_share[new]),

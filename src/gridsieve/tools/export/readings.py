@@ -33,8 +33,11 @@ class Readings:
         self._sensors = {node: Sensors(self._sites[node]) for node in faulted}
         self._unfollowed: set[int] = set()  # what these believe may date from a thinned round
 
-    def of(self, chunk: Chunk) -> tuple[Array, Array]:
-        """Voltages and shares in the new rounds. NaN where none was sent, or none is known."""
+    def of(self, chunk: Chunk) -> tuple[Array, Array, Array]:
+        """Voltages and shares in the new rounds, and the rounds in which thinning has cost one.
+
+        They are NaN where none was sent, or none is known.
+        """
         ages = np.zeros(chunk.status[chunk.new].shape, int)
         found = self._ages.between(chunk.start, chunk.stop)
         ages[found["round"] - chunk.start, found["node"]] = found["sample_age"]
@@ -52,6 +55,7 @@ class Readings:
             false = np.flatnonzero((chunk.rounds >= hit.start) & (chunk.rounds < hit.until))
             told[false, node] = np.nan_to_num(chunk.setpoint[(false - 1).clip(0), node], nan=1.0)
         thinned = chunk.setting.timeline.thinned[chunk.stretch[chunk.new]]
+        lost = np.zeros(len(rows), bool)
         for node in self._sensors:
             for new, row in enumerate(rows[:, node].tolist()):
                 if (chunk.start + new, node) in restarts:
@@ -63,9 +67,11 @@ class Readings:
                     self._unfollowed.add(node)
                 elif sampled[new, node] and not doubted[new, node] and not sensors.faulty:
                     self._unfollowed.discard(node)
-                if doubted[new, node] and sensors.faulty and node not in self._unfollowed:
+                if doubted[new, node] and node in self._unfollowed:
+                    lost[new] = True
+                elif doubted[new, node] and sensors.faulty:
                     voltage[new, node], share[new, node] = sensors.voltage, sensors.share
-        return voltage, share
+        return voltage, share, lost
 
 
 def ripples(chunk: Chunk) -> tuple[Array, Array]:
