@@ -4,6 +4,7 @@ import csv
 import json
 from itertools import combinations
 
+import msgspec
 import numpy as np
 import pytest
 from site_rigs import QUAY, hijack, tables
@@ -11,9 +12,9 @@ from site_rigs import QUAY, hijack, tables
 from gridsieve import api
 from gridsieve.errors import InputError
 from gridsieve.scenario.model import Meter
-from gridsieve.tools.study import harm, purchases
+from gridsieve.tools.study import harm, purchases, words
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import SEARCH_LUCK, Design, WorstHijack, ranked
+from gridsieve.tools.study.result import SEARCH_LUCK, Design, Study, WorstHijack, ranked
 
 RING = "=ring <b>"
 PRICES = f"purchase,from,to,price\n{RING},diesel,roof,900\n"
@@ -52,30 +53,41 @@ def test_the_figures_are_those_of_ordinary_runs(studied, module_shell):
     assert again == pytest.approx({each["node"]: each["harm"]["by_seed"][1] for each in lies})
 
 
-def ranked_pairs(studied):
-    stated = {each["node"]: np.mean(each["harm"]["by_seed"]) for each in studied["now"]["lies"]}
-    tie = SEARCH_LUCK * sum(stated.values())
-    return [(a, b) for a, b in combinations(stated, 2) if stated[a] > stated[b] + tie]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one attack's harm varies by half")
-def test_the_ranking_holds_on_each_fresh_seed(studied, module_shell):
-    runs = [replayed(module_shell, studied["now"]["lies"], seed) for seed in range(77, 81)]
-    assert all(each[a] > each[b] for each in runs for a, b in ranked_pairs(studied))
+def ordered_pairs(hijacks):
+    pairs = combinations(hijacks, 2)
+    return [(a["node"], b["node"]) for a, b in pairs if b["node"] not in a["tied_with"]]
 
 
 def test_the_ranking_and_the_first_purchase_hold_on_fresh_seeds(studied, module_shell):
     first = studied["purchases"][0]
     assert (first["purchase"]["name"], first["advice"]) == (RING, "helps")
     assert (studied["now"]["largest_f"], first["largest_f"]) == (0, 1)
-    before, after = (
-        [replayed(module_shell, site["lies"], seed) for seed in range(77, 81)]
-        for site in (studied["now"], first)
-    )
-    assert len(pairs := ranked_pairs(studied)) >= 2
-    assert all(np.mean([each[a] - each[b] for each in before]) > 0 for a, b in pairs)
+    rankings = studied["now"]["lies"], first["lies"], studied["takeovers"]
+    fresh = [[replayed(module_shell, one, seed) for seed in range(77, 81)] for one in rankings]
+    assert len(ordered_pairs(rankings[0])) >= 3 and len(ordered_pairs(rankings[2])) >= 3
+    for hijacks, runs in zip(rankings, fresh, strict=True):
+        assert all(each[a] > each[b] for each in runs for a, b in ordered_pairs(hijacks))
+    before, after, _ = fresh
+    means = {each["node"]: each["harm"]["percent"] for each in rankings[0]}
+    for a, b in combinations(means, 2):
+        if means[a] > means[b] + SEARCH_LUCK * sum(means.values()):
+            assert np.mean([each[a] - each[b] for each in before]) > 0
     was, left = (sum(sum(each.values()) for each in runs) for runs in (before, after))
     assert 1 - left / was == pytest.approx(first["removed"], abs=0.1)
+
+
+def test_nodes_whose_seeds_overlap_are_shown_as_tied(studied, module_shell):
+    lies = studied["now"]["lies"]
+    pairs = combinations(lies, 2)
+    close = [(a, b) for a, b in pairs if min(a["harm"]["by_seed"]) <= max(b["harm"]["by_seed"])]
+    assert close
+    assert all(a["node"] in b["tied_with"] and b["node"] in a["tied_with"] for a, b in close)
+    study = msgspec.convert(studied, Study)
+    for text in words.describe(study), (module_shell.folder / studied["page"]).read_text():
+        assert all(f"tied with {a['tied_with'][0]}" in text for a, _ in close)
+    assert "do the most harm" in words.findings(study)[0]
+    study.now = study.purchases[0]  # with the ring, no node stands out
+    assert "are tied with" in words.findings(study)[0]
 
 
 def test_names_stay_text_on_the_page_and_in_the_table(studied, module_shell):

@@ -25,7 +25,7 @@ from gridsieve.tools.output import whole_or_none
 from gridsieve.tools.study import harm, purchases, siege, words
 from gridsieve.tools.study.harm import AddedHarm
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import Design, Study, WorstHijack, ranked
+from gridsieve.tools.study.result import Design, Study, WorstHijack, by_harm, ranked
 from gridsieve.tools.study.siege import Siege
 
 T = TypeVar("T")
@@ -165,7 +165,7 @@ def _hijacks(worst: list[tuple[Event, AddedHarm]]) -> list[WorstHijack]:
         WorstHijack(node=event.nodes[0].partition("/")[2], event=event, harm=done)
         for event, done in worst
     )
-    return sorted(found, key=lambda hijack: -hijack.harm.percent)
+    return by_harm(list(found))
 
 
 def _site(

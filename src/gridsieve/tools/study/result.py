@@ -1,6 +1,7 @@
 """What a study finds. Nodes and buses go by their names within the island."""
 
-from math import sqrt
+from itertools import combinations
+from math import inf, sqrt
 from statistics import fmean, stdev
 from typing import Literal
 
@@ -24,6 +25,29 @@ class WorstHijack(Struct, kw_only=True):
     event: Event  # the worst that was found
     harm: AddedHarm
     file: str = ""  # a scenario that replays it
+    tied_with: list[str] = []  # the nodes that another seed may put on either side of it
+
+    @property
+    def span(self) -> tuple[float, float]:
+        """Where its harm may lie on another seed. One seed says nothing of that."""
+        seen = self.harm.by_seed
+        if len(seen) < 2:
+            return -inf, inf
+        # A 95% prediction interval. This series is within 1% of Student's t.
+        free = len(seen) - 1
+        t = 1.96 + 2.4 / free + 3 / free**2 + 5.4 / free**4
+        reach = t * stdev(seen) * sqrt(1 + 1 / len(seen))
+        return min(fmean(seen) - reach, *seen), max(fmean(seen) + reach, *seen)
+
+
+def by_harm(hijacks: list[WorstHijack]) -> list[WorstHijack]:
+    """By their means, the greatest first. Those whose spans overlap are tied, and have no order."""
+    listed = sorted(hijacks, key=lambda hijack: -hijack.harm.percent)
+    for more, less in combinations(listed, 2):
+        if more.span[0] <= less.span[1]:
+            more.tied_with.append(less.node)
+            less.tied_with.append(more.node)
+    return listed
 
 
 class Design(Struct, kw_only=True):

@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 
+from gridsieve.scenario.tables.cells import listed
 from gridsieve.tools.charts import pages
 from gridsieve.tools.grammar import counted
 from gridsieve.tools.study.harm import AddedHarm
@@ -52,6 +53,10 @@ def named(harm: AddedHarm) -> str:
     return f"after {counted(round(harm.rounds_to_named), 'round')}{only}"
 
 
+def tied(hijack: WorstHijack) -> str:
+    return f"tied with {listed(hijack.tied_with)}" if hijack.tied_with else ""
+
+
 def _effect(harm: AddedHarm, seconds: float) -> str:
     bus = max(harm.volts, key=harm.volts.__getitem__)
     effects = [f"bus {bus} moves by up to {harm.volts[bus]:.1f} V"]
@@ -80,7 +85,8 @@ def _gain(site: Design, now: Design) -> str:
 def findings(study: Study) -> list[str]:
     """What a manager should take away: the weakest node, what to buy, and what the site bears."""
     worst, driven, f = study.now.lies[0], study.takeovers[0], study.now.largest_f
-    lines = [f"Lies from {worst.node} do the most harm: {_effect(worst.harm, study.seconds)}."]
+    rank = f"are {tied(worst)} for" if worst.tied_with else "do"
+    lines = [f"Lies from {worst.node} {rank} the most harm: {_effect(worst.harm, study.seconds)}."]
     if study.best:
         most = _removes_most(study, study.best)
         lead = (
@@ -113,9 +119,9 @@ def findings(study: Study) -> list[str]:
 
 def describe(study: Study) -> str:
     lines = [*findings(study), "", "Harm by hijacked node, in percent of the room to the limits:"]
-    lines += [
-        f"  {lie.harm.percent:5.1f}  {lie.node}, named {named(lie.harm)}" for lie in study.now.lies
-    ]
+    for lie in study.now.lies:
+        line = f"  {lie.harm.percent:5.1f}  {lie.node}, named {named(lie.harm)}"
+        lines.append(f"{line}; {tied(lie)}" if lie.tied_with else line)
     if study.purchases:
         lines += ["", "Harm removed by each purchase:"]
     for site in study.purchases:
@@ -124,7 +130,7 @@ def describe(study: Study) -> str:
 
 
 def page(study: Study) -> bytes:
-    words = {each.__name__: each for each in (price, parts, advice, named)}
+    words = {each.__name__: each for each in (price, parts, advice, named, tied)}
     return pages.render("study/page.html", study=study, findings=findings(study), **words)
 
 
@@ -154,6 +160,7 @@ def table(study: Study) -> pa.Table:
             **{f"volts_at_{bus}": round(volts, 2) for bus, volts in harm.volts.items()},
             "kwh_not_served": round(harm.unserved_kwh, 5),
             **{f"kwh_at_{bus}": round(kwh, 5) for bus, kwh in harm.kwh_by_converter.items()},
+            "tied_with": ", ".join(hijack.tied_with),
         }
 
     rows = [row(study.now, hijack) for hijack in study.now.lies + study.takeovers]
