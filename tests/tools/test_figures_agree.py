@@ -10,6 +10,7 @@ from scipy.stats import mannwhitneyu
 
 import gridsieve
 from gridsieve import sweep
+from gridsieve.judge.promises import safe
 from gridsieve.judge.promises.safe import listed
 from gridsieve.judge.verdict import Incident
 from gridsieve.judge.words import kwh
@@ -155,6 +156,44 @@ def test_a_sweeps_page_says_what_its_figures_leave_out(shell):
     assert "of 2 runs, 2 broke a promise" in (shell.folder / "s/figures/index.html").read_text()
 
 
+RAISING = """
+from gridsieve.control.baselines import Average
+
+class Raising(Average):
+    def judge(self, own, neighbor):
+        raise ValueError("no model")
+"""
+
+
+def test_and_which_runs_a_plug_in_failed_in(shell):
+    (shell.folder / "mine.py").write_text(RAISING)
+    vary = "--vary", "control.policy=screened,mine.py:Raising"
+    shell("sweep", "small.toml", "--seeds", 2, *vary, "--out", "s", expect=3)
+    page = (shell.folder / "s/figures/index.html").read_text()
+    assert "Raising: of 2 runs, 0 broke a promise, and 2 gave no verdict" in page
+    assert "screened: of 2 runs" not in page
+
+
+def test_and_how_many_variants_it_draws(tmp_path, monkeypatch):
+    monkeypatch.setattr("gridsieve.tools.sweep.figures.can_save", lambda: False)  # only the page
+    vary = {"network.loss": [number / 100 for number in range(30)]}
+    sweep.run(site(rounds=20), tmp_path / "s", seeds=1, vary=vary, workers=1, figures=True)
+    assert " of the 30 combinations have" in (tmp_path / "s/figures/index.html").read_text()
+
+
+def test_the_report_counts_the_incidents_that_are_not_listed(monkeypatch):
+    steps = [
+        {"at": at, "do": "load", "nodes": ["a/1"], "scale": 4.0 if at % 8 else 0.25}
+        for at in range(300, 900, 4)
+    ]
+    stepped = site(*steps, rounds=1000, island={"dynamics": True}, limits={"voltage": [0.99, 1.01]})
+    page = " ".join(run(stepped).report().read_text().split())
+    monkeypatch.setattr(safe, "MOST_LISTED", 10**6)
+    causes = [one.cause for one in run(stepped).verdict.incidents if one.breaks]
+    assert len(causes) > 300
+    assert f">{causes.count(None)} of the {len(causes):,} incidents that break" in page
+
+
 def test_the_greatest_overload_in_amperes_is_listed_among_any_number():
     keys = {"island": "a", "what": "share", "until": 0, "seconds": 1, "volts": None, "cause": None}
     small = Incident(node="a/0", round=0, worst=2, limit=1, amperes=20, breaks=True, **keys)
@@ -225,3 +264,6 @@ def test_thinning_makes_up_no_reading_that_a_faulty_node_sent(tmp_path):
 
     whole, thinned = sent("whole"), sent("thinned", disk_budget_gb=1e-4)
     assert len(thinned) < len(whole) and (whole - thinned).abs().max() == 0
+    rows = pd.read_parquet(tmp_path / "thinned" / "labelled.parquet").query("round > 10")
+    nulls = rows.sent_sensed_share.isna().groupby(rows["round"])
+    assert nulls.any().any() and nulls.any().equals(nulls.all())  # so they tell of no node's label

@@ -124,7 +124,9 @@ def test_the_report(done):
     for extreme in (verdict.harm.voltage_min, verdict.harm.voltage_max):
         assert f"voltage after start-up {extreme:.1%} {380 * extreme:.1f} V" in words
     assert "liars isolated 1 of 2" in words
-    assert "listed incidents that break safe" in words
+    unsafe = sum(verdict.unsafe_incidents.values())
+    assert sum(one.breaks for one in verdict.incidents) < unsafe <= verdict.incident_count
+    assert f"of the {unsafe:,} incidents that break safe" in words
     assert f"{verdict.unlisted_incidents} more incidents are not listed" in words
 
 

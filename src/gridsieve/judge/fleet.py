@@ -1,5 +1,6 @@
 """Judge a whole run: its islands, side by side, and the sum of their outcomes."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import reduce
 from pathlib import Path
@@ -253,6 +254,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         harm=reduce(worse, (island.harm for island in islands), Harm()),
         incidents=sorted(incidents, key=lambda incident: incident.round),
         unlisted_incidents=unlisted,
+        unsafe_incidents=dict(sum((Counter(one.unsafe_incidents) for one in outcomes), Counter())),
         settling=_settling(outcomes),
         link_rounds=turnout.link_rounds,
         hosts_lost=[host.name for host in run.hosts if host.lost],

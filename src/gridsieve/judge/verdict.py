@@ -312,6 +312,7 @@ class Verdict(Struct, kw_only=True):
     verifiable: float = 1.0  # the fraction of island-rounds that no budget of disk has thinned
     incidents: list[Incident] = []  # by round
     unlisted_incidents: int = 0  # of islands that had more than a few hundred
+    unsafe_incidents: dict[str, int] = {}  # all that break `safe`, by their cause or "none"
     notes: list[str] = []  # what limits the verdict: a run stopped early, a folder of format 1
     errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
     damage: list[str] = []  # the files that are missing, unreadable or not as the run wrote them

@@ -378,3 +378,24 @@ def test_a_thinned_runs_page_has_the_extremes_of_the_whole_run(tmp_path):
     ]
     assert thinned.verdict.verifiable < 1 and len(figures[0]) == 3
     assert figures[0] == figures[1]
+
+
+def test_a_battery_that_ran_empty_is_named(tmp_path):
+    site = island()
+    for bus, kwh in zip(site["buses"], (0.005, 100), strict=False):
+        bus |= {"capacity_kwh": kwh, "initial_soc": 0.8}
+    words = words_of(run(tmp_path / "run", islands=[site]))
+    assert re.findall(r"Its battery was empty. Charge (\d+)%", words) == ["0"]
+
+
+def test_a_hijack_that_only_drives_is_not_said_to_have_lied(tmp_path):
+    drive = {"at": 250, "do": "hijack", "nodes": [LIAR], "attack": "drive"}
+    result = run(tmp_path / "run", drive | {"options": {"setpoint": 1.0}})
+    assert "Hijacks that lied or drove a converter" in words_of(result)
+
+
+def test_a_page_of_a_chosen_island_does_not_call_it_the_most_troubled(attacked, shell):
+    folder = copy(attacked, shell.folder)
+    shell("report", folder, "--island", "calm")
+    page = " ".join((folder / "report.html").read_text().split())
+    assert "the figures of 1 of the 2 islands. The tiles have the most troubled first" in page

@@ -2,6 +2,7 @@
 
 import gridsieve
 from gridsieve.records.info import Cell
+from gridsieve.records.observations import Broken
 from gridsieve.records.orders import EventId, Injected
 from gridsieve.records.segment import Host, Segment, SegmentKey, Start
 from gridsieve.scenario.model import Event
@@ -75,3 +76,16 @@ def test_an_event_is_told_once_it_has_run_in_a_cell_that_was_silent():
     order = Injected(id=EventId(1, 0, 0), event=Event(at=160, do="reinstate", nodes=["j/1"]))
     view.take([Segment(SegmentKey(1, 0, 1), 200, injected=[order])])
     assert [(one.round, one.node) for one in view.news("j", "")["items"]] == [(160, "j/1")]
+
+
+def test_the_feed_has_the_first_failure_of_each_promise_on_each_island():
+    scenario = gridsieve.build({"island": [ISLAND | {"count": 5}]})
+    found = [
+        Broken(70, island.nodes[0], island.name, promise, "so it was")
+        for island in scenario.islands
+        for promise in ("safe", "range", "caught")
+    ]
+    view = FleetView(scenario)
+    view.take([Segment(SegmentKey(0, 0, 0), 100, observations=found)])
+    told = [(one.node, one.words.split()[0]) for one in view.news("i-0", "")["items"]]
+    assert told == [(one.node, one.promise) for one in found]

@@ -4,7 +4,7 @@ import re
 import signal
 
 import pytest
-from machine_share import free_port
+from machine_share import LOOPBACKS, free_port
 from playwright.sync_api import expect
 from test_watch_live import FLEET, watched
 
@@ -174,3 +174,35 @@ def test_evidence_for_a_round_of_5000_digits_is_refused(shell, tabs):
             headers={"Authorization": f"Bearer {token}"},
         )
         assert answer.status == 400
+
+
+def test_a_dense_fleets_dead_island_has_no_green_square(shell, tabs):
+    rocks = '[[island]]\nname = "rock"\ncount = 59\nbuses = [{ name = "a", rating_kw = 40 }]\n'
+    crash = '[[event]]\nat = 5\ndo = "crash"\nisland = "i-1"\ncount = 5\n'
+    with watched(shell, fleet=FLEET + rocks + crash) as (_, address):
+        page = opened(tabs, address)
+        dead, calm = (
+            page.locator(f".dense .tile.tone-{tone}").first.evaluate(
+                "tile => getComputedStyle(tile).backgroundColor"
+            )
+            for tone in ("faulted", "calm")
+        )
+    red, green, blue = map(int, re.findall(r"\d+", dead))
+    assert dead != calm and green < max(red, blue)
+
+
+def test_each_sentence_of_the_verdict_has_its_own_line(shell, tabs):
+    with watched(shell) as (_, address):
+        page = opened(tabs, address)
+        page.get_by_role("button", name="Hijack").click()
+        expect(page.locator("#isolated")).to_have_text("1")
+        page.locator("#stop").click()
+        expect(page.locator("#promises .pill")).to_have_count(7)
+        assert len(page.locator("#lines").inner_text().splitlines()) >= 2
+
+
+def test_another_host_says_that_it_serves_no_page(shell, monkeypatch):
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "a secret for the tests alone")
+    hosts = "--hosts", ",".join(LOOPBACKS), "--port", free_port(), "--host-index", 1, "--wait", 1
+    with shell.start("run", "small.toml", "--out", "r", "--watch", *hosts) as process:
+        assert "Only host 0 serves the page" in process.communicate()[1]
