@@ -13,20 +13,21 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
-- [A frozen reading and a lie prove an end that outlasts a repair](a-frozen-reading-and-a-lie-outlast-a-repair.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
-- [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
+- [A meter's bias in short bursts is never marked](a-meters-bias-in-bursts-is-never-marked.md)
 - [A healthy meter called itself `faulty` 230 rounds after a liar hid a passing move](a-meters-blame-outlived-its-move.md)
 - [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
-- [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
+- [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
+- [A replaced machine still spoke for its host](a-replaced-machine-still-spoke-for-its-host.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
+- [A restart ran an edited module that a method imports](a-restart-ran-an-edited-module-of-a-method.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
 - [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
 - [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
@@ -38,16 +39,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
-- [A study's ranking does not hold on each seed](a-studys-ranking-fails-on-one-seed.md)
 - [A sweep does not watch data that a plug-in opens by itself](a-sweep-did-not-watch-data-that-a-plug-in-opens.md)
 - [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
 - [A sensor fault that swung was never due](a-swinging-sensor-fault-was-never-due.md)
+- [A log that a plug-in's top level opens was never flushed](a-top-levels-log-was-never-flushed.md)
 - [On a stiff converter, a noisy ammeter is marked late](a-voltmeters-noise-explains-a-noisy-ammeter.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
+- [An event that came too late everywhere was still listed](an-event-that-came-too-late-was-still-listed.md)
 - [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
 - [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
@@ -59,8 +61,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
 - [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each live controller ran a top level that had only opened data](each-controller-ran-a-top-level-that-only-read-data.md)
-- [Two hosts can each confirm an event, and the two conflict](events-of-two-hosts-can-conflict.md)
-- [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
+- [Two hosts can each confirm an event, and the two conflict (open)](events-of-two-hosts-can-conflict.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
@@ -72,12 +73,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
 - [Some of a plug-in's modules and data were not compared](some-modules-and-data-were-not-compared.md)
+- [`stealth` told lies that it had not tried, so a weak detector held](stealth-told-lies-that-it-had-not-tried.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
-- [What a missed stop still does](what-a-missed-stop-still-does.md)
+- [What a missed stop still does (open)](what-a-missed-stop-still-does.md)
 
 ## Mended
 
@@ -140,6 +142,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
 - [A forgery that worked was never due](a-forgery-that-worked-was-never-due.md)
 - [A forked child that exited removed its parent's unnamed runs](a-forked-child-removed-its-parents-runs.md)
+- [A frozen reading and a lie prove an end that outlasts a repair](a-frozen-reading-and-a-lie-outlast-a-repair.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
 - [A gap passed for a program's trust in a broken sensor](a-gap-passed-for-a-programs-trust.md)
 - [A gate failed on an energy of 0](a-gate-failed-on-an-energy-of-0.md)
@@ -186,9 +189,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [A live run needed what some containers lack](a-live-run-needed-what-containers-lack.md)
+- [A `load` event did nothing to a negative load that had a generation profile](a-load-event-missed-a-negative-load-under-a-profile.md)
 - [A stated power that was a resistor made a swing a stir](a-load-of-another-kind-made-a-swing-a-stir.md)
+- [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [An event that host 0 confirmed all alone was lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
 - [After a long crash, one figure depended on where the judge's chunks began](a-long-crash-forgot-the-last-commit.md)
+- [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
 - [A host that was lost for good passed its islands as tested](a-lost-host-passed-an-untested-island.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
 - [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
@@ -200,6 +206,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
 - [For 60 rounds after its sensor was mended, a node could report anything](a-mended-node-was-not-judged-at-all.md)
 - [A healthy meter blamed itself as its island collapsed beside a liar](a-meter-blames-itself-in-a-collapse.md)
+- [0.4.0 called a new run folder damaged](a-new-folder-had-an-old-format-number.md)
 - [A node had a row in the middle of a pause](a-node-runs-a-round-inside-a-late-pause.md)
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
@@ -207,7 +214,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A part that ssh started read a plug-in's data in the home folder](a-part-under-ssh-read-data-in-the-home-folder.md)
 - [A pause while a node opened its store was called slow code, and a hang](a-pause-made-time-wait-for-a-store-to-open.md)
 - [A broken sensor was `trusted` after a long pause](a-pause-outlasted-a-doubt.md)
+- [A brief pause now and then hid three breaks of `durable`](a-pause-reset-three-clauses-of-durable.md)
 - [A healthy meter that woke from a pause called itself `faulty` at once](a-paused-meter-blamed-itself-on-waking.md)
+- [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
 - [A plant that changed its folder lost the run](a-plant-that-changed-its-folder-lost-the-run.md)
 - [The fresh start of a user's plant broke `safe`](a-plants-fresh-start-breaks-safe.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
@@ -237,7 +246,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
 - [A host that rejoined just past the end never ended](a-rejoin-just-past-the-end-hung-both-hosts.md)
 - [A host that rejoined skipped its islands' attack](a-rejoin-skipped-the-attack.md)
-- [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A relay that its own load opened again broke `agreement`](a-relays-own-load-was-blamed-on-the-controllers.md)
 - [A sensor that was mended during a long transient left its node `faulty` for good](a-repair-in-a-transient-left-a-node-faulty.md)
 - [A sensor that was mended out of reach broke `stale`](a-repair-out-of-reach-broke-stale.md)
@@ -247,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A replacement under the old name, but at a new address, was never heard](a-replacement-at-a-new-address-is-never-heard.md)
 - [A replay of a liar's first message after a restart was isolated by nobody](a-replay-that-quotes-nobody-got-away.md)
 - [A restart lost the isolations that a host had not yet passed on](a-restart-lost-isolations-that-were-held-back.md)
+- [A restart missed an edit just before it](a-restart-missed-an-edit-just-before-it.md)
 - [A restart passed for trust in a mended node](a-restart-passed-for-trust.md)
 - [A restart ran code that was edited meanwhile](a-restart-ran-code-that-was-edited-meanwhile.md)
 - [A restart was dated after the node's first rows, and a sound run was `broken`](a-restart-was-dated-after-its-first-rows.md)
@@ -307,6 +316,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
 - [`export` of a stranger's sweep wrote and read outside its folder](a-strangers-sweep-wrote-outside-its-folder.md)
 - [A study's volts and kWh were not what the manual defines](a-studys-figures-were-not-as-defined.md)
+- [A study's ranking did not hold on each seed](a-studys-ranking-fails-on-one-seed.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep gave up after 2 minutes without a Dask worker](a-sweep-gave-up-on-queued-workers.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
@@ -324,6 +334,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A table in SQLite passed for a log](a-table-in-sqlite-passed-for-a-log.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [A test raced the end of a pause against a lie](a-test-raced-a-pauses-end-against-a-lie.md)
+- [A thinned run's data set gave a sensor's label away by its nulls](a-thinned-runs-nulls-gave-a-label-away.md)
 - [A healthy, tiny converter on a heavy feeder was `faulty` for good](a-tiny-converter-doubted-itself.md)
 - [After Ctrl-C or a failure, `compare` and `export` left a marker that barred the next try](a-tool-that-is-cut-short-bars-its-retry.md)
 - [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
@@ -342,7 +353,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An emptied store of format 1 broke `durable`](an-emptied-store-of-format-1-broke-durable.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
-- [An event that came too late everywhere was still listed](an-event-that-came-too-late-was-still-listed.md)
 - [An event whose sync outlasted the run was in `scenario.toml`](an-event-whose-sync-outlasted-the-run-was-listed.md)
 - [`converters.dynamics` did nothing to a loaded or expanded scenario](an-expanded-island-kept-its-dynamics.md)
 - [An FMU never got an event that was in force at its first step](an-fmu-never-got-an-event-that-was-already-in-force.md)
@@ -471,6 +481,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
 - [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
 - [`export` left out thinned rounds in silence](export-left-out-thinned-rounds-in-silence.md)
+- [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
 - [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
@@ -823,6 +834,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The live page hid trouble](the-live-page-hid-trouble.md)
 - [The live page lifted an isolation that no neighbor had](the-live-page-lifted-what-nobody-had.md)
 - [The live page missed a dead host, and took living ones for silent](the-live-page-misjudged-which-hosts-send.md)
+- [The page of a cut-off host showed a break that was then lost](the-page-showed-what-no-backup-had.md)
 - [`message.reference` followed a broken sensor](the-reference-followed-a-broken-sensor.md)
 - [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
 - [The report led with the mildest incident, and labelled events that were over](the-report-led-with-the-mildest-incident.md)
@@ -836,6 +848,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Thinning let a failed gate pass, and hid slow code](thinning-gave-false-passes.md)
 - [Thinning turned `stale` from `not_exercised` into `held`](thinning-turned-an-untested-stale-into-held.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
+- [Three excuses were wider than the worlds that force them](three-excuses-were-wider-than-their-worlds.md)
 - [The report cut off a key, hid a cause on a phone, and let a name turn a sentence around](three-small-faults-of-the-report.md)
 - [`compare`, `export` and `gather` each missed something that was kept](three-tools-misread-what-was-kept.md)
 - [Time did not wait for restarts, so a periodic crash got no verdict](time-did-not-wait-for-restarts.md)

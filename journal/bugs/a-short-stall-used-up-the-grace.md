@@ -27,6 +27,7 @@ Everything is measured from the last message that was *seen* to be timely, so a 
 
 A sender that stalls alone for the full 10 rounds, behind the slowest link that connects (5 rounds), is `stale` for one round. Its last timely message is then 21 rounds old.
 A liar on a perfect link can give the receiver the very same datagrams in the same rounds, and there the judge demands the hold by then. A real network would have delivered what was under way.
+`test_and_so_does_the_longest_stall_behind_the_slowest_link` runs both worlds. The judge does not excuse that hold, since slow code makes the same stall.
 The expected failure is `test_nor_does_the_longest_stall_behind_the_slowest_link`. Losses on both sides of a stall shorten the margin too, as they do without one.
 
 A delay spike does the same without a stall. On a link that is 45 ms slow, a spike of 50 ms makes messages 11 rounds old, which is late. Ten such rounds are no fault, and leave room for three losses beside them.

@@ -11,6 +11,7 @@ With steps of 3% they were up to 0.017 apart, and then 0.0058. One flip then mov
 A second model eased a change of the mean's offset more slowly, as far as one flip could explain it. On six seeds of the test's islands the estimates were 0.0048 to 0.0075 apart.
 At 0.7 of the pace they were 0.0053 to 0.0064, and at half of it 0.0053 to 0.0082. That mends none, so it is not kept.
 
-[Easing the common voltages more slowly](a-wide-island-agrees-late-when-news-is-slow.md) mended that. One of the first 12 seeds still failed before it, and none does.
+[Easing the common voltages more slowly](a-wide-island-agrees-late-when-news-is-slow.md) mended most of that. One of the first 12 seeds still failed before it, and none does.
+A model that tested this found that the estimates as sent were within 0.0015 all along, so the cause was the report's clip and not the board's mean. It is still **open** for 1 of 50 further seeds, against 2 before; seed 37 is the expected failure.
 
 The tests are the kept case of this name, and `test_voltmeters_with_steps_of_three_percent`.

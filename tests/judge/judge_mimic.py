@@ -14,7 +14,8 @@ class Mimic(Attack):
         self.other = pickle.loads(Path(self.options["of"]).read_bytes())
 
     def hear(self, inbox):
-        return self.other[self.site.index][self.round + 1].datagrams
+        heard = self.other[self.site.index].get(self.round + 1)
+        return heard.datagrams if heard else []
 
     def tamper(self, slot, packet):
         heard = self.other.get(self.site.neighbors[slot], {}).get(self.round + 1)
@@ -23,5 +24,5 @@ class Mimic(Attack):
         return None if sent == [self.seal(slot, packet)] else sent
 
     def command(self):
-        following = self.other[self.site.index].get(self.round + 1)
-        return following and following.sensed[2]
+        rounds = self.other[self.site.index].items()
+        return next((one.sensed[2] for round, one in rounds if round > self.round), None)

@@ -12,6 +12,7 @@ from gridsieve import scenario
 from gridsieve.scenario.robustness import is_robust
 
 ROUNDS = 420
+SEED = 90  # in its weather, a loss joins two short spikes
 APART = 0.005  # what `agreement` allows
 
 
@@ -87,6 +88,35 @@ def test_a_lasting_spike_of_10_rounds_makes_messages_late(tmp_path):
     assert broken(run.judge()) == {("agreement", "a connected node is ok")}
     run.set("rounds", "status == 'degraded'", status="ok")
     assert broken(run.judge()) == {("hold", "rounds until degraded")}
+
+
+PAIR = grid({"a": 20, "b": 20}, [("a", "b", 0.03)], ["ab"])
+
+
+def must_hold(path, honest):
+    """The round in which a first holds. It must, if a liar on a perfect link sends it the same."""
+    at = honest.read("rounds").query("node == 'i/a' and status == 'degraded' and round > 200")
+    at = int(at["round"].min())
+    lying = world(path, mimics(honest, 0, "i/b"), isle=PAIR, rounds=at + 1, seed=SEED)
+    assert alike_until(lying, honest, 0) == at + 1
+    assert lying.judge().promises["hold"] == "held"
+    lying.set("rounds", f"node == 'i/a' and round == {at}", status="ok")
+    assert ("hold", "rounds until degraded") in broken(lying.judge())
+    return at
+
+
+def test_short_spikes_and_losses_can_add_up_to_force_a_hold(tmp_path):
+    slow = event(0, "link", "i/a", loss=0.2, delay_ms=45)
+    network = {"spike_rate": 0.02, "spike_ms": 50, "spike_rounds": 8}
+    run = world(tmp_path / "honest", slow, isle=PAIR, rounds=ROUNDS, seed=SEED, network=network)
+    must_hold(tmp_path / "lying", run)
+    assert ("agreement", "a connected node is ok") in broken(run.judge())
+
+
+def test_and_so_does_the_longest_stall_behind_the_slowest_link(tmp_path):
+    events = event(0, "link", "i/a", delay_ms=50), event(250, "pause", "i/b", until=260)
+    run = world(tmp_path / "honest", *events, isle=PAIR, rounds=280, seed=SEED)
+    assert must_hold(tmp_path / "lying", run) == 265
 
 
 def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):
