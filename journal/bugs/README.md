@@ -18,6 +18,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
+- [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
 - [A meter's bias in short bursts is never marked](a-meters-bias-in-bursts-is-never-marked.md)
@@ -54,6 +55,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
 - [A plug-in's old log barred a rejoin](an-old-log-barred-a-rejoin.md)
+- [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
@@ -194,7 +196,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [An event that host 0 confirmed all alone was lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
 - [After a long crash, one figure depended on where the judge's chunks began](a-long-crash-forgot-the-last-commit.md)
-- [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
 - [A host that was lost for good passed its islands as tested](a-lost-host-passed-an-untested-island.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
 - [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
@@ -374,7 +375,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - ["Cause: overload" was given for an overvoltage at 4% load](an-overload-was-blamed-for-a-swell.md)
 - [A sweep's `overload_a` could miss the greatest overload](an-overload-was-read-from-a-cut-list.md)
 - [A replacement was not followed if its name was an ssh alias](an-ssh-alias-was-looked-up-only-once.md)
-- [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
 - [Another converter's steps biased an asked share, which broke `range`](another-converters-steps-biased-an-asked-share.md)
 - [Any rule of a user's seemed to catch `stealth` in one round](any-users-rule-seemed-to-catch-stealth.md)
 - [In an ASCII locale, a name with an accent ended the run in a traceback](ascii-locale-crashes-a-run.md)
