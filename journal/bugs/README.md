@@ -78,6 +78,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`stealth` told lies that it had not tried, so a weak detector held](stealth-told-lies-that-it-had-not-tried.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
+- [Two mends of the law break `agreement` on some marginal grids](two-mends-of-the-law-cost-marginal-grids.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)

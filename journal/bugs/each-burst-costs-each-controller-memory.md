@@ -26,3 +26,5 @@ The tests are in `tests/engine/test_repeats.py`. One draws cycles, crashes and p
 - The scenario itself lists every burst, so the start of a run, its plant and its judge grow with them. So does a fork server, for a `crash` or a `pause`. A cycle would have to stay one object in all of these. The expected failure is `test_what_the_launcher_holds_does_not_grow_with_the_number_of_bursts`.
 - A node with a user's attack gets every event, since each burst of such an attack is an instance that watches from the start. The check of memory counts that, at 1,700 bytes for an event.
 - A liar keeps three numbers for each burst that it has told.
+
+A model that tested this found that two taps on one link changed their order in a cycle's last burst, since ties went by when a node had made each. They now go by the events' numbers. The test is `test_the_end_of_a_cycle_does_not_change_the_order_of_two_taps`.

@@ -11,6 +11,8 @@ A model that reviewed 0.4.0 listed them. Each could give a false `held`.
 The fuzzer stays inside the assumptions of `range`, so the first two needed runs of their own. Of 300 from `experiments/mended_sensors.py`, 6 use `mended_readings`, and all still keep `range`.
 300 more had a hijacked half or majority, of which enough went down. `range` is judged in more rounds of each, and holds in all.
 
+A model that tested this got a false `broken` in 4 of 305 runs. A down liar counted as healthy for the majority, although a healthy node in its place would have had too many compromised neighbors. The world that it looks like must now be inside both assumptions. The test is `test_a_down_liar_among_liars_does_not_bring_a_run_inside`.
+
 ## Left as they are
 
 - **The cause `held` for every bus.** `test_no_setpoint_of_theirs_would_have_helped` gives the free converters their most helpful setpoints, and the bus is as far off.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from runtime_rigs import A, B, C, D, five
 
+import gridsieve
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive
@@ -118,3 +119,18 @@ def test_a_node_forgets_the_bursts_that_are_over(kind):
 
     node = start(outfit.kits(five(kind | {"at": 1, "period": 4}, rounds=3000), b"secret")[1], len)
     assert events_after(range(500)) >= events_after(range(500, 1500))
+
+
+def test_the_end_of_a_cycle_does_not_change_the_order_of_two_taps():
+    def estimates(until):
+        tap = {"do": "intercept", "links": [["i/0", "i/1"]], "at": 100, "period": 100}
+        tables = {
+            "rounds": 500,
+            "control": {"policy": "average"},
+            "island": [{"name": "i", "controllers": 4, "degree": 3}],
+            "event": [tap | {"share": 0.5, "shape": "scale"}, tap | {"share": 0.2, "until": until}],
+        }
+        rounds = gridsieve.run(tables, engine="virtual").frame("rounds")
+        return list(rounds.query("100 < round < 400").est_share)
+
+    assert estimates(400) == estimates(500)

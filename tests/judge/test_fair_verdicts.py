@@ -2,6 +2,7 @@
 
 import math
 from itertools import product
+from pathlib import Path
 
 import pytest
 from judge_flaws import Credulous
@@ -9,6 +10,7 @@ from judge_rigs import broken, calm, event, island
 from judge_spoiling import pair
 from judge_streaming import streamed
 
+import gridsieve
 from gridsieve import scenario
 from gridsieve.control.screened import Screened
 from gridsieve.judge import chunks
@@ -295,3 +297,8 @@ def test_liars_that_are_long_down_make_no_majority(tmp_path, down, round, status
     assert run.judge().promises["range"] == "held"
     run.set("rounds", f"node == 'i/4' and round == {round}", est_share=1.4)
     assert run.judge().promises["range"] == status
+
+
+def test_a_down_liar_among_liars_does_not_bring_a_run_inside():
+    run = gridsieve.run(Path(__file__).with_name("a-down-liar-among-liars.toml"), engine="virtual")
+    assert run.verdict.promises["range"] == "held"

@@ -358,7 +358,9 @@ class Island:
             if event["do"] == "reinstate" or ":" in event["kind"]:
                 plugged[event["round"] :, event["i"]] = event["do"] == "hijack"
         keys_in_use = ~self.honest & (plugged & ~dormant).any(axis=1, keepdims=True)
-        mostly_healthy = (self.healthy | dormant & ~keys_in_use).mean(axis=1) > 0.5
+        seeming = self.healthy | dormant & ~keys_in_use
+        beset = (((~seeming).astype(int) @ self.linked > self.f) & seeming).any(axis=1)
+        mostly_healthy = (self.healthy.mean(axis=1) > 0.5) | (seeming.mean(axis=1) > 0.5) & ~beset
         self.assumed_for_range = ~crowded.any(axis=1) & (self.robust | mostly_healthy)
         self.majority = 2 * self.size > len(self.nodes)
         self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8

@@ -34,14 +34,14 @@ class Interception:
         self._controller = controller
         self._receivers = receivers
         self._round_ms = round_ms
-        self._waiting: list[tuple[Event, int]] = []  # with its slot; the next to start is last
+        self._waiting: list[tuple[Event, int, int]] = []  # with slot and number; the next is last
         self._is_sorted = True
-        self._active: list[tuple[Event, int]] = []
+        self._active: list[tuple[Event, int, int]] = []
 
-    def apply(self, event: Event) -> None:
+    def apply(self, number: int, event: Event) -> None:
         for sender, receiver in event.links:
             if sender == self._controller.site.name:
-                self._waiting.append((event, self._receivers.index(receiver)))
+                self._waiting.append((event, self._receivers.index(receiver), number))
                 self._is_sorted = False
 
     def has_work(self) -> bool:
@@ -51,13 +51,13 @@ class Interception:
     def alter(self, round: int, datagrams: list[tuple[int, bytes, int]]) -> None:
         """Change a round's datagrams in place."""
         if not self._is_sorted:
-            self._waiting.sort(key=lambda pair: -pair[0].at)
+            self._waiting.sort(key=lambda tap: (-tap[0].at, tap[2]))
             self._is_sorted = True
         while self._waiting and self._waiting[-1][0].at <= round:
             self._active.append(self._waiting.pop())
         if self._active:
-            self._active = [pair for pair in self._active if pair[0].active(round)]
-        for event, tapped in self._active:
+            self._active = [tap for tap in self._active if tap[0].active(round)]
+        for event, tapped, _ in self._active:
             for place, (slot, datagram, lie) in enumerate(datagrams):
                 if slot == tapped:
                     datagrams[place] = slot, self._altered(round, event, slot, datagram), lie

@@ -32,8 +32,11 @@ class Setting:
         # For each assumption on the graph and who is compromised: the stretches that leave it.
         graph, always = self.graph, np.ones(len(timeline.starts), bool)
         self.robust = is_robust(case.island, case.settings.control.f)
+        looks_inside = 2 * timeline.harmless.sum(axis=1) > graph.size
+        looks_inside &= ~self._crowding(timeline.harmless)["neighbors"]
         self.left = self._crowding(timeline.healthy) | {
-            "healthy_majority": (2 * timeline.harmless.sum(axis=1) <= graph.size)
+            "healthy_majority": (2 * timeline.healthy.sum(axis=1) <= graph.size)
+            & ~looks_inside
             & (not self.robust),
             "size": always & (graph.size > MOST_CONTROLLERS),
             "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),

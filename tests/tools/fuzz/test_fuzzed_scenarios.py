@@ -15,6 +15,8 @@ KNOWN_MISSES = {
     "a-far-converter-among-dark-neighbors-shares-late": "it may not outrun those at a limit",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "overdue-readings-part-the-voltage-estimates": "very late nodes hold some off nominal",
+    "slow-common-voltages-part-the-reports": "the eased interval trails a large step",
+    "the-ramp-limit-leaves-the-mean-off": "a step frees the limit for only 30 rounds",
 }
 OUTNUMBERED = {"two-liars-take-turns"}  # half of the nodes are liars, of which one is always down
 
