@@ -14,3 +14,5 @@ That missed a log that is first opened in a later round. So a process that opens
 Accepting any file that has only grown, or that changed while the host ran, would be simpler. Both would let a host rejoin with an edited table.
 
 **Open** if the host has lost its disk too, and so that note. The xfail is the case `late and no disk`.
+
+A model also found that a rejoin is refused if a plug-in generates a module only when it is missing, and loads it by path. The first mark lacks that module, and the next has it. No mend was tried, and it has no test.

@@ -13,7 +13,7 @@ Mending it showed more of the kind: `mW` was advised as megawatts, `PeakW` was k
 
 ## A scale, and a unit that is a word
 
-A tester, a model, saw `P (x0.1 kW)`, `P ('000 kW)` and `P (10³ kW)` pass as kW. A power of ten is now one pattern, on either side of the unit.
+A tester, a model, saw `P (x0.1 kW)`, `P ('000 kW)` and `P (10³ kW)` pass as kW. A power of ten is now one pattern, on either side of the unit. At first it took in the name `bus_000`, as another model found.
 
 For words, I held the reader against the 67 names that pint has for a power, an energy, a current or a charge, each as `Load (NAME)`. 38 passed as names, and so did `terawatts` and `TWh`. Now any SI prefix before a watt, ampere, joule, therm or volt makes a unit, and the trade's units of several words are known. 23 still pass, nearly all from physics, such as `hartree` and `abampere`.
 

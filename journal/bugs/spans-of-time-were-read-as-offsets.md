@@ -19,3 +19,5 @@ Another tester, a model, wrote `06:00-22:00` and `22:00-06:00` for each date. Tw
 **Cost.** `01:00-05:00` beside `-04:00`, on a date on which no zone changes so, is read as spans if it fits, and otherwise needs a `time_format`. Two spans that are just a real zone's change of the clocks, on its date, are read as that.
 
 **Tests.** `test_so_are_two_spans_a_day` and `test_two_rows_are_spans_unless_they_are_written_as_a_zones_times`.
+
+A model that tested this found three regressions. An end of `00:00` was dropped as no offset. Many spans with seconds in their starts were read as offsets, so the form now decides only between two ends. And the very moment of a change of the clocks was refused with its old offset. The tests are the first above, and `test_four_rows_are_an_hour_apart_either_way`.

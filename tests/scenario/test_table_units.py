@@ -262,8 +262,9 @@ def test_a_span_of_time_is_read_as_its_start(site, date, span):
 
 
 @pytest.mark.parametrize("date", ["2026-01-2{} ", "2{}.01.2026 "])
-def test_so_are_two_spans_a_day(site, date):
-    spans = [date.format(day) + span for day in (1, 2) for span in ("06:00-18:00", "18:00-06:00")]
+@pytest.mark.parametrize("both", ["06:00-18:00 18:00-06:00", "00:00-12:00 12:00-00:00"])
+def test_so_are_two_spans_a_day(site, date, both):
+    spans = [date.format(day) + span for day in (1, 2) for span in both.split()]
     assert site.day(table("time,shop", "|".join(spans)), **KW, compress=12 * 3600) == DAY
 
 
@@ -277,6 +278,29 @@ def test_so_are_two_spans_a_day(site, date):
 )
 def test_two_rows_are_spans_unless_they_are_written_as_a_zones_times(site, times):
     assert site.day(table("time,shop", times, [5, 7]), **KW) == [5, 7, 7, 7]
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        "05:00:00-06:00 06:00:00-07:00 07:00:00-08:00 08:00:00-09:00",
+        "01:00-05:00 02:00-05:00 04:00-04:00 05:00-04:00",  # New York's clocks change at 02:00
+    ],
+)
+def test_four_rows_are_an_hour_apart_either_way(site, times):
+    rows = "|".join(f"2026-03-08 {one}" for one in times.split())
+    assert site.day(table("time,shop", rows), **KW) == DAY
+
+
+def test_spans_in_a_form_that_is_not_read_are_not_taken_for_offsets(site):
+    rows = "|".join(f"2026-03-02 0{hour}:00:00-0{hour}:59:59.999" for hour in range(5, 9))
+    with pytest.raises(InputError):
+        site.day(table("time,shop", rows), **KW)
+
+
+def test_the_zeros_of_a_name_are_no_scale(site):
+    text = table("time,bus_000 (kW)", HOURS)
+    assert site.day(text, columns={"shop": "bus_000 (kW)"}, **KW) == DAY and not site.notes
 
 
 def test_but_times_of_several_zones_are_not(site):

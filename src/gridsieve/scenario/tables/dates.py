@@ -45,17 +45,28 @@ def sample(rows: Sequence[T]) -> list[T]:
 def may_be_spans(texts: Sequence[str]) -> bool:
     """As 06:00-07:00 is, if the ends differ, and not as the offsets of any real zone do."""
     some = [*texts[:_SAMPLE], *sample(texts)]
-    pairs = filter(None, map(_TWO_CLOCKS.search, some))
-    ends = {pair["end"] for pair in pairs if len(pair["start"]) <= len(pair["end"]) + 1}
+    if (
+        len({one.utcoffset() for text in some if (one := parse(None, text)) and one.utcoffset()})
+        > 2
+    ):
+        return True  # whatever their form
+    pairs = [*filter(None, map(_TWO_CLOCKS.search, some))]
+    if len(ends := {pair["end"] for pair in pairs}) <= 2:  # as many as a zone has
+        ends = {pair["end"] for pair in pairs if len(pair["start"]) <= len(pair["end"]) + 1}
     return len(ends) > 1 and not any(_of_one_zone(one, some) for one in (None, *formats(some)))
 
 
 def _of_one_zone(format: str | None, texts: Sequence[str]) -> bool:
-    moments = [one for text in texts if (one := parse(format, text)) and one.utcoffset()]
+    """The very moment of a change of the clocks may have either offset."""
+    moments = [one for text in texts if (one := parse(format, text)) and one.tzinfo]
+
+    def fits(one: datetime, zone: ZoneInfo) -> bool:
+        near = one, one - timedelta.resolution
+        return any(at.astimezone(zone).utcoffset() == one.utcoffset() for at in near)
+
     with suppress(OverflowError):
         return bool(moments) and any(
-            all(one.astimezone(zone).utcoffset() == one.utcoffset() for one in moments)
-            for zone in map(ZoneInfo, available_timezones())
+            all(fits(one, zone) for one in moments) for zone in map(ZoneInfo, available_timezones())
         )
     return False
 

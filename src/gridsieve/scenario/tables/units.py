@@ -135,7 +135,7 @@ _STEP = r"0?[.,]0*1|1([,. ]?000)+|1e[+-]?\d+"  # as no rating is written
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
     rf"(?i)([(\[]|\bin )({_STEP}) ?[kmg]?w"
     rf"|((?<![a-z\d])x|[\u00d7\u00f7]|wh? ?[x*/]) ?(10+|{_STEP})\b"
-    rf"|(?<![\w.,])(?<!\d[ '\u2019])000s?\b|\b({_MULTIPLES})\b"
+    rf"|((?<!\d)['\u2019]|[(\[]|\bin |wh? )000\b|\b000s\b|\b({_MULTIPLES})\b"
 )
 _LIKE_A_SYMBOL = re.compile(
     r"\[(?![A-Z][a-z]{3})[^\W\d_]{2,}\]"
