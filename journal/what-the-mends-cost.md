@@ -48,3 +48,19 @@ Five more pairs of the squall, with 17ba6a9f, which has the same ramp limit and 
 | conclusive runs | 4 | 4 |
 
 The first run of each was inconclusive. In those the machine's CPUs waited 5.5 and 1.8 s for their host, and in all others under 0.3 s. So I had read too much into three pairs.
+
+## With format 4
+
+Three pairs for 56d1b065, after one to warm up, which is in brackets.
+
+| | 8f5c3ec1 | 56d1b065 |
+|---|---|---|
+| live Tarnvale, µs | (89.8) 85.2, 81.9, 79.2 | (92.5) 95.6, 85.6, 88.6 |
+| virtual Tarnvale, µs | (13.0) 12.7, 13.0, 12.3 | (13.2) 13.6, 12.8, 13.0 |
+| live Tarnvale's folder, MB | 51.1, 51.1, 51.1 | 51.3, 51.3, 51.3 |
+| squall, µs | (121) 97.4, 103, 90.5 | (112) 106, 109, 108 |
+| squall, % of rounds missed | (4.81) 1.07, 1.23, 0.68 | (2.08) 1.59, 2.06, 1.86 |
+| squall, median rounds to isolation | 2, 2, 1 | 2, 2, 2 |
+| squall, conclusive runs | 3 | 3 |
+
+Tarnvale held all promises in every run, with a median of 1 round to isolation. The live medians are 8% and 11% higher, and outside the old ranges. The five pairs above went the other way, so a cost of up to about 10% is neither shown nor ruled out.
