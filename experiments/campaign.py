@@ -7,7 +7,8 @@
 
 With --controller, that interpreter's gridsieve runs the scenarios. This one draws and judges them.
 `pair` does that for the controllers of two commits, in both draws, and builds each in the folder.
-A file is added to, and the seeds that it has are passed over.
+A file is added to, and the seeds that it has are passed over. So give --hardware and --channels
+files of their own.
 """
 
 import argparse
@@ -25,6 +26,7 @@ import tomli_w
 import gridsieve
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
+from gridsieve.tools.fuzz.hardware import add_hardware
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, trial_of
 
 DEFAULTS = """
@@ -99,7 +101,9 @@ def attempt_with(python, scenario):
 
 
 def row_of(setting, seed):
-    scenario = (generate_wide if setting.wide else generate)(seed, setting.policy)
+    scenario = (generate_wide if setting.wide else generate)(seed, setting.policy, setting.channels)
+    if setting.hardware:
+        scenario = add_hardware(scenario)
     trial = attempt_with(setting.controller, scenario) if setting.controller else attempt(scenario)
     return {
         "seed": seed,
@@ -187,6 +191,8 @@ if __name__ == "__main__":
         command.add_argument("--only", nargs="+", type=int, help="these seeds instead")
         command.add_argument("--policy", default="screened")
         command.add_argument("--workers", type=int)
+        command.add_argument("--hardware", action="store_true")
+        command.add_argument("--channels", action="store_true")
     setting = parser.parse_args()
     if setting.command == "pair":
         pair(setting)

@@ -1,6 +1,6 @@
-# The live engine's figures up to 0.2.0
+# The live engine's earlier figures
 
-These stood in the manual. Their storm had half of today's density and calm loads, so it hid [what an attack on every island costs](the-storm.md).
+These stood in the manual. Up to 0.2.0, their storm had half of today's density and calm loads, so it hid [what an attack on every island costs](the-storm.md).
 
 Unless a passage names another, figures are from commit `17f4380` with `--seed 7300`, on a virtual AMD EPYC (family 25) with 32 cores and Python 3.11, as root.
 It took turns with `199df50` on three seeds, and with `7363587` on three more. **A range runs from the best run to the worst, and bold marks a missed target.**
@@ -64,3 +64,36 @@ No liar went uncaught. **Two of the six runs were inconclusive.** In the first a
 In the fifth a restarted controller ran a round without a sample, which has been mended. Three more runs at `f2237bf` all held, with a median of 1 and a p99 of 5 to 5.6.
 
 A killed process's exit takes 4 ms of CPU, so the run leaves that to idle time. This needs root or `CAP_SYS_NICE`. Without it, expect a median of 2 ([journal](overload.md#the-storm)).
+
+## The six sections at 0.4.0
+
+Commit `32312b58` took turns with `9cd4876` on an idle machine, three runs each with `--seed 97310 --rounds 1000`. The floor cost 37 to 46 µs, and missed no round.
+The first version, `7363587`, ran three of the sections once. For each of these fleets, the virtual engine gives a p99 of 5 to 5.7 rounds to isolation.
+
+| section | CPU | floors | % of rounds missed | % in the worst second | rounds to isolation: median | p99 | conclusive |
+|---|---|---|---|---|---|---|---|
+| target | | | 0.1 | 1 | 1 | 6 | all |
+| `calm` | 81–87 | **2.0–2.1** | **0.24–0.42** | **2.4–4.2** | | | 3 of 3 |
+| at `9cd4876` | 118–145 | 3.1–3.2 | 6.2–19 | 34–53 | | | 0 of 3 |
+| at `7363587` | 534 | 13 | 80 | 81 | | | 0 of 1 |
+| `squall` | 103–105 | **2.4–2.6** | **1.1–1.6** | **5.7–12** | 1–**2** | **6.7–11** | 3 of 3 |
+| at `9cd4876` | 149–206 | 3.8–4.5 | 22–44 | 53–71 | 8.5–10 | 19–28 | 0 of 3 |
+| at `7363587` | 457 | 11 | 76 | 78 | 9 | 27 | `stale` broken |
+| `killed` | 106–109 | **2.5–2.8** | **1.4–3.2** | **10–46** | **2** | **6.3–12** | **1 of 3** |
+| at `9cd4876` | 204–234 | 4.7–5.2 | 42–49 | 64–68 | 9.5–11 | 24–30 | 0 of 3 |
+| at `7363587` | 429 | 10 | 74 | 78 | 11.5 | 32 | `stale` broken |
+| `reinstated` | 101–109 | **2.7–2.8** | **2.0–3.0** | **7.8–14** | 1–**3** | 6–**8** | **1 of 3** |
+| at `9cd4876` | 149–178 | 3.7–4.0 | 22–34 | 56–62 | 8–10 | 20–32 | 0 of 3 |
+| `surge` | 111–118 | **2.6–2.8** | 0.098–**0.21** | **1.3–3.3** | 1 | 5–**8.2** | 3 of 3 |
+| at `9cd4876` | 183–199 | 4.1–4.3 | 15–21 | 39–44 | 5–6 | 26–29 | 0 of 3 |
+| `no-root` | 115–125 | **2.7–2.9** | **0.16–0.41** | **1.8–4.4** | 1–**2** | 5–**8** | **2 of 3** |
+| at `9cd4876` | 177–194 | 4.4 | 12–19 | 35–45 | 5–6 | 16–20 | 0 of 3 |
+
+No run of `32312b58` broke a promise. No run of any version isolated an honest node, or left more liars uncaught than the virtual engine.
+In each of the five inconclusive runs, a controller lost over 10 rounds in a row: twice at the reinstatement, and from rounds 4, 29 and 43 in the others.
+`9cd4876` leaves restarted neighbors out of its rounds to isolation, which flatters it in `killed`. Where the cores are full, CPU for each round that was run grows with the rounds that are missed.
+
+| wall ms to isolation | `squall` | `killed` | `reinstated` | `surge` | `no-root` |
+|---|---|---|---|---|---|
+| median | 16–22 | 22–28 | 17–28 | 13–14 | 14–25 |
+| p99 | 71–108 | 67–121 | 54–82 | 51–80 | 53–80 |

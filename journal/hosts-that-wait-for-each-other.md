@@ -18,7 +18,7 @@ A host already had a hold and a barrier for each of its plant processes. Its mon
 | What if a sample or a setpoint is lost? | It stays lost. Each heartbeat says how far its host has sent both, and so ends the wait. | Sending again needs timers on both ends, and would hide a lossy network from the plant but not from the neighbors. |
 | What ties two hosts whose plant's host is dead? | Neither gives out a round that is over 2 ahead of the other's last heartbeat. | Nothing else does, and controllers drop a message that is over 5 rounds ahead. |
 | When is a host given up? | After 3 s without an echo of a new heartbeat, counted in beats that the monitor ran. An echo gives back ten beats. | By the wall clock, a host that thaws would give up on all the others. Without the echo, a host that is deaf would be waited for, but would not wait. |
-| What is sent to it then? | Only heartbeats, until it is within 2 rounds again. Those stand for no round, so it logs a silence. | A host that thaws reads its sockets before its monitor can move the clock. It would isolate a liar in a round before the hijack, which is a false isolation. The receiver cannot sort datagrams by date, since garbage has none. |
+| What is sent to it then? | Only heartbeats, until it has [caught up](bugs/a-healing-cut-lets-a-host-read-the-next-round.md). Those stand for no round, so it logs a silence. | A host that thaws reads its sockets before its monitor can move the clock. It would isolate a liar in a round before the hijack, which is a false isolation. The receiver cannot sort datagrams by date, since garbage has none. |
 | Who gives way when times have parted? | A host skips only rounds for which it stood still. For any others, the side that is ahead waits. | If the slower side always skipped, one host that is cut off, and so has less to do, would make nine others miss the attack. If it never did, an hour's freeze would stop the cell for 48 minutes more. |
 | Which heartbeat witnesses a round? | Only the first in it. | If any would do, a loss of 30% would be logged as 1% at a slowdown of 4, and the judge would ask too much. |
 | Where does a `stop` end a cell that is behind? | Heartbeats carry each host's end, and all take the least. | Each host's own round differs by one or two, and the tables would lose those rows. |
@@ -60,3 +60,4 @@ Each had 8 cores and 500 controllers, at c8601e07, with a round trip of at least
 
 In the first, the hypervisor took 277 s from one host's cores in about 95 s, and 1.5 to 81 s from the others. The verdict named that host. Another that I looked at was idle for 58% of the time, and its monitor took a fifth of a core.
 So the pace is set by stalls and not by work: each stall of any of 80 cores stops them all. Plant processes may be apart only on a host that is its own cell. Between hosts, heartbeats would then no longer witness the rounds of each island.
+`test_the_stalls_of_a_cells_hosts_do_not_add_up` shows this on two hosts, and is expected to fail.

@@ -52,3 +52,46 @@ Together they mend 3 of the 99. So the target of a quarter is missed by far.
 For new failures, the 1,598 most marginal of the second 4,000 ran on a build that also had a slower reported share, a lower gain with dynamics and an earlier form of the pull. Two newly failed.
 One of them still does: in hardware seed 72003810 a node on a full disk trails the median, and used 0.99 of the tolerance before.
 The final code changed the outcome of none of the first 931 seeds. The other seeds that passed were not run again.
+
+## The campaign for 0.4.1
+
+The law of a3b90305 ran 10,000 seeds that had guided nothing, 2,500 for each fuzzer. [The manual](../docs/fuzz.md#results) has the seeds and the counts by clause.
+Of those, 106 failed: 84 broke `agreement`, 21 `safe` with no cause, 3 `caught` and 1 `stale`. Another 897 were only unsafe with a cause. None broke `range`, `hold` or `durable`.
+
+**Both targets are missed.** There was to be no false alarm, and [one run has four](bugs/a-hidden-repair-passes-for-a-creep.md). And a quarter of 8f5c3ec1's failures were to remain.
+There was time to run that commit on the first 1,000 seeds of each fuzzer, through `experiments/campaign.py run --controller`. It brought its own plant and attacks, so only the scenarios and the judge are the same.
+
+| of 1,000 | 8f5c3ec1 | a3b90305 | mended | newly broken |
+|---|---|---|---|---|
+| usual | 13 | 12 | 1 | 0 |
+| wide | 18 | 18 | 2 | 2 |
+| hardware | 8 | 10 | 1 | 3 |
+| channels | 9 | 9 | 0 | 0 |
+
+So the mends of the law show on the sites that were drawn for them, and not in the fuzzer. All five new failures are of share estimates, and none was traced.
+Seeds 110100274, 110200370 and 110200507 had used 0.8 of the tolerance or more before, but 110100961 and 110200667 only 0.3 or less. In 110100961 the estimates are now 0.2 apart.
+
+The judge changed a little afterwards. At 3222e5c8, the first 250 seeds of each fuzzer had the same failures, causes and false alarms.
+
+**The attack search** ran on Tarnvale's islands without their events, for 700 rounds, with 100 trials in each search. A search took only the islands whose links allow its number of liars.
+
+| searches | seeds | liars of 16 | trials | failed | `safe`, with no cause | only unsafe with a cause |
+|---|---|---|---|---|---|---|
+| all attacks | 12 from 111000000 to 111000014 | 5 to 10 | 1,200 | 67 | 37 | 109 |
+| without `drive` and `actuator` | 111000100 to 111000111 | 5 to 10 | 1,200 | 1 | 0 | 0 |
+
+The three seeds that are left out had no island for the 9 or 10 liars that were asked for. I added the second row because the climb drifts toward actuators, which do more harm.
+In all, 2,100 trials were by messages alone, 1,081 of them with half of the island or more lying. None broke `safe`, so that target is met. The greatest share in them was 1.03, for less time than `safe` allows.
+Two broke `agreement`, both under seven `stealth` liars. No trial had a false alarm.
+
+**The testers' 25 scripts** against 8f5c3ec1: 18 pass, among them all five of the plant. Each of the other seven has an expected failure in `tests/attacks/test_attack_sites.py`.
+
+| still fails | attempts |
+|---|---|
+| One liar holds the mean off, in one of its four cases. | [A false full disk](bugs/a-false-full-disk-holds-the-mean-off.md) |
+| The last free converter has a broken sensor. | [The lift in doubt](bugs/the-last-free-converter-has-a-broken-sensor.md) |
+| No turn is left to report a limit. | [A far swell](bugs/a-swell-lasts-far-from-the-free-converters.md) |
+| Actuators ramp; a driven tilt; a swinging mean. | [A minority](bugs/a-minority-keeps-an-island-moving.md) |
+| An actuator swings. | [Its own entry](bugs/an-actuator-that-swings.md) |
+
+Tarnvale was not run live for this campaign.

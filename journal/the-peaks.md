@@ -74,3 +74,5 @@ The yields stay. With root, one series favored them and one did not. Without roo
   The stores' threads take a tenth of the cores then, and the rest of the profile is flat.
 - The squall's p99 of 6.7 to 11 is no better than the 6.3 to 9.0 before.
 - A restart's cost was not timed again. Eight cores have 80 µs for a round, which is less than one costs at rest.
+
+`test_work_that_all_nodes_do_in_one_round_costs_no_verdict` forces such a peak with a policy, on one core. It is expected to fail in strict time.

@@ -64,3 +64,45 @@ Three pairs for 56d1b065, after one to warm up, which is in brackets.
 | squall, conclusive runs | 3 | 3 |
 
 Tarnvale held all promises in every run, with a median of 1 round to isolation. The live medians are 8% and 11% higher, and outside the old ranges. The five pairs above went the other way, so a cost of up to about 10% is neither shown nor ruled out.
+
+## Ten pairs on 16 cores
+
+`taskset -c 0-15 python -m bench fleet --runs 1 --rounds 1000`, with the seeds 98100 to 98109: 1,000 controllers in strict time, all attacked halfway. eb606996 has the release's controller and engine.
+
+| | 8f5c3ec1 | eb606996 |
+|---|---|---|
+| µs | 107, 116, 114, 113, 120, 104, 105, 124, 116, 111 | 98.6, 116, 110, 114, 114, 114, 103, 120, 117, 128 |
+| median of those | 113.5 | 114 |
+| % of rounds missed | 0.13 to 0.64 | 0.08 to 0.58 |
+| median rounds to isolation | 1 in all | 1 in all |
+| p99 of those | 4.3 to 7 | 4.3 to 6.6 |
+| conclusive runs | 10 | 10 |
+
+That settles it for this fleet: the mends cost no CPU that ten pairs can show.
+
+## All six sections
+
+`python -m bench calm squall killed reinstated surge no-root --runs 1 --rounds 1000`, with the seeds 97310 to 97312. A star marks an inconclusive run.
+
+| µs | 8f5c3ec1 | eb606996 |
+|---|---|---|
+| `calm` | 98.2, 89.6, 70.4* | 78.7, 69.6, 114* |
+| `squall` | 112, 111, 97.7 | 103, 106, 122* |
+| `killed` | 113, 107, 107 | 102, 105, 137* |
+| `reinstated` | 120*, 109*, 107* | 109, 109*, 139* |
+| `surge` | 128, 126*, 115 | 120, 123, 162* |
+| `no-root` | 114, 114, 121 | 121, 112, 171* |
+| seconds that the machine's CPUs waited for their host | 29, 22, 61 | 5, 5, 700 |
+
+In the last series the machine's host was overloaded. The floor itself missed up to 8.7% of its rounds, the fleet 6 to 29%, and a median isolation took up to 162 rounds. No run broke a promise or isolated an honest node.
+
+## Tarnvale at the release
+
+| | 8f5c3ec1 | 87d6fa16 |
+|---|---|---|
+| live, µs | 91.4, 93.9, 87.8 | 97.3, 93.2, 85.9 |
+| virtual, µs | 12.7, 12.9, 12.6 | 13.6, 13.0, 12.6 |
+| live folder, MB | 51.1, 51.2, 51.1 | 51.4, 51.3, 51.3 |
+| virtual folder, MB | 35.0 | 35.1 |
+
+All twelve runs held, with a median of 1 round to isolation and at most 5.

@@ -93,11 +93,14 @@ int main(void)
             if (usable)
                 est_voltage += their_est_voltage, est_share += their_est_share, used++;
         }
-        est_voltage = 0.98 * est_voltage / used + 0.02 * voltage;
-        est_share = 0.8 * est_share / used + 0.2 * share;
-        /* A broken sensor would steer it to its limit, where the droop line shows no fault. */
-        if (fabs(voltage + droop * share - setpoint) <= MOST_DROOP_MISS)
+        est_voltage /= used, est_share /= used;
+        /* A broken sensor would spoil the estimates, and steer it to its limit, where the droop
+         * line shows no fault. */
+        if (fabs(voltage + droop * share - setpoint) <= MOST_DROOP_MISS) {
+            est_voltage = 0.98 * est_voltage + 0.02 * voltage;
+            est_share = 0.8 * est_share + 0.2 * share;
             setpoint += 0.02 * (1.0 - est_voltage) + 0.5 * droop * (est_share - share);
+        }
 
         printf("%ld %.17g %.17g %.17g", round, setpoint, est_voltage, est_share);
         for (int i = 0; i < heard; i++)

@@ -12,44 +12,65 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One liar that claims a full disk and a high voltage holds the mean off](a-false-full-disk-holds-the-mean-off.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
+- [A fork hangs beside another thread's matrix product](a-fork-beside-a-matrix-product-hangs.md)
+- [A sweep or a run hung if another thread was judging or importing](a-fork-hangs-if-another-thread-is-judging-or-importing.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
+- [A mended ammeter on a slow converter is marked `faulty` again](a-hidden-repair-passes-for-a-creep.md)
+- [A host that wakes from a suspend dates an isolation before the lie (open, no test)](a-host-that-had-slept-dates-an-isolation-too-early.md)
+- [A host that rejoined just after a `stop` put off the run's end](a-host-that-rejoined-after-a-stop-put-off-the-end.md)
+- [With `--spread`, a hung plant was laid to the monitor](a-hung-plant-was-laid-to-the-monitor.md)
+- [Ctrl-C just after the verdict replaces the exit status (open)](a-late-ctrl-c-replaces-the-status.md)
+- [A reinstatement that reaches some hosts late breaks `range`](a-late-reinstatement-breaks-range.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
+- [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
+- [A host that loses its address for a moment ends the whole run (open)](a-lost-address-ends-the-whole-run.md)
+- [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
 - [A meter's bias in short bursts is never marked](a-meters-bias-in-bursts-is-never-marked.md)
 - [A healthy meter called itself `faulty` 230 rounds after a liar hid a passing move](a-meters-blame-outlived-its-move.md)
 - [A minority of liars keeps an island moving, and `agreement` breaks](a-minority-keeps-an-island-moving.md)
+- [The commits of a node that is mostly paused go unchecked (open)](a-mostly-paused-nodes-commits-go-unchecked.md)
+- [A node that is cut off before its first commit breaks `hold` or `durable`](a-node-is-cut-off-while-its-first-write-is-out.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
+- [With dynamics, `export` and `screen` repeat a controller's test without its line currents](a-repeated-sensor-test-lacks-the-line-currents.md)
 - [A replaced machine still spoke for its host](a-replaced-machine-still-spoke-for-its-host.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A restart ran an edited module that a method imports](a-restart-ran-an-edited-module-of-a-method.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
 - [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
 - [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
+- [A run deletes another thread's temporary folder](a-run-deletes-another-threads-temporary-folder.md)
 - [Near an overload, a sag lasts while a large converter is missing](a-sag-lasts-while-a-large-converter-is-missing.md)
 - [A sag outlasts its overload](a-sag-outlasts-its-overload.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
 - [A stall of up to 10 rounds made healthy nodes hold](a-short-stall-used-up-the-grace.md)
+- [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)
 - [Delay or random loss at one port was laid to the controllers](a-slow-or-lossy-port-was-not-measured.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
+- [A `stop` on a host 0 that had been suspended took back a break](a-stop-on-a-host-that-had-slept-took-back-a-break.md)
 - [A stranger's run folder or profile took all memory or time](a-strangers-run-folder-took-all-memory.md)
 - [A sweep does not watch data that a plug-in opens by itself](a-sweep-did-not-watch-data-that-a-plug-in-opens.md)
+- [A resumed sweep mixed results after its project was moved, or a file was deleted](a-sweep-mixed-results-after-a-move-or-a-deletion.md)
 - [A swell lasts if the only free converters are far from it](a-swell-lasts-far-from-the-free-converters.md)
 - [A swell lasts although one converter could just take the surplus](a-swell-outlasts-its-overload.md)
 - [On a user's plant, the controller's own swing passed for a moving load](a-swing-on-a-users-plant-passed-for-a-load.md)
 - [A sensor fault that swung was never due](a-swinging-sensor-fault-was-never-due.md)
 - [A log that a plug-in's top level opens was never flushed](a-top-levels-log-was-never-flushed.md)
+- [A sweep labelled runs with a value that a varied table had wiped](a-varied-table-wiped-a-varied-key.md)
 - [On a stiff converter, a noisy ammeter is marked late](a-voltmeters-noise-explains-a-noisy-ammeter.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
+- [Allowances that hide a flaw](allowances-that-hide-a-flaw.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
+- [An attack that only drops messages gets no verdict](an-attack-that-only-drops-gets-no-verdict.md)
 - [An event that came too late everywhere was still listed](an-event-that-came-too-late-was-still-listed.md)
 - [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
 - [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
@@ -64,18 +85,27 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each live controller ran a top level that had only opened data](each-controller-ran-a-top-level-that-only-read-data.md)
 - [Two hosts can each confirm an event, and the two conflict (open)](events-of-two-hosts-can-conflict.md)
+- [`export` lacks the estimates that a node sent while it was still `joining`](export-lacks-what-a-returning-node-sent.md)
+- [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
+- [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
+- [Host 0's feed lacks the news of a late log, and some planned faults (open)](host-0s-feed-lacks-late-news.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [In strict time, one slow node among many passed for real time](one-slow-node-passed-for-real-time.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
 - [A run could lose a host's whole log, and still hold](rows-die-with-a-host-and-the-run-holds.md)
 - [Safe ends outlast the repair of a broken majority](safe-ends-outlast-a-repair.md)
+- [`screen` accuses a healthy converter that lags, in a slow log](screen-accuses-a-lagging-converter-in-a-slow-log.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
 - [Some of a plug-in's modules and data were not compared](some-modules-and-data-were-not-compared.md)
+- [A profile's spans of time were read as offsets from UTC](spans-of-time-were-read-as-offsets.md)
 - [`stealth` told lies that it had not tried, so a weak detector held](stealth-told-lies-that-it-had-not-tried.md)
+- [A detector that keeps state in its hooks seems to catch `stealth`](stealths-trials-call-only-some-hooks.md)
+- [The trials of `stealth` failed a live roll call](stealths-trials-failed-a-roll-call.md)
+- [The advised slowdown scatters for a policy that is slow in `judge`](the-advised-slowdown-scatters-for-a-slow-judge.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two mends of the law break `agreement` on some marginal grids](two-mends-of-the-law-cost-marginal-grids.md)
@@ -148,6 +178,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A frozen reading and a lie prove an end that outlasts a repair](a-frozen-reading-and-a-lie-outlast-a-repair.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
 - [A gap passed for a program's trust in a broken sensor](a-gap-passed-for-a-programs-trust.md)
+- [A gate failed on 0 unsafe incidents of a cause](a-gate-failed-on-0-unsafe-incidents.md)
 - [A gate failed on an energy of 0](a-gate-failed-on-an-energy-of-0.md)
 - [A gate on lateness passed on the virtual engine](a-gate-on-lateness-passed-without-a-clock.md)
 - [A gate passed though its crash never lost the disk](a-gate-passed-though-a-crash-never-lost-its-disk.md)
@@ -160,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A named column in milliohms, feet or MVA was read in its key's unit](a-grid-table-in-a-foreign-unit-was-misread.md)
 - [A grid that never settled had a settling time of 0](a-grid-that-never-settled-settled-at-once.md)
 - [Another host replaced a failed gate's JUnit file with a green one](a-guest-replaced-a-failed-gates-junit-file.md)
+- [As a cut healed, one host was a round ahead, and a sound run was `broken`](a-healing-cut-lets-a-host-read-the-next-round.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
 - [An injected hijack that ran was said never to have begun](a-hijack-that-ran-was-called-unbegun.md)
 - [A hole in a log in which no round passed hid the rest of the run](a-hole-in-which-no-round-passed-gave-held.md)
@@ -176,9 +208,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A judge that was stopped after its first answer held up the verdict for good](a-judge-stopped-late-held-up-the-verdict.md)
 - [A JUnit file replaced the run's own verdict](a-junit-file-replaced-the-runs-verdict.md)
 - [A mark that was kept escaped `stale`](a-kept-mark-escaped-stale.md)
+- [A controller that was killed from outside took its CPU time with it](a-killed-controller-took-its-cpu-time-with-it.md)
 - [Once the judge was killed, nothing was thinned and `--fail-fast` was off](a-killed-judge-left-the-budget-unwatched.md)
 - [Host 0 on an empty disk took the run for over, though its own cell was behind](a-lagging-host-0-took-the-run-for-over.md)
 - [A lagging host did not rejoin after a `stop`, so a confirmed event never happened](a-lagging-host-did-not-rejoin-after-a-stop.md)
+- [A mark that was told late replaced a newer one in the metrics](a-late-mark-replaced-a-newer-one-in-the-metrics.md)
 - [On a rig that shows its setpoints late, a swing passed for a moving load](a-late-read-back-passed-for-a-load.md)
 - [A late replacement for host 0 called a new roll](a-late-replacement-for-host-0-called-a-new-roll.md)
 - [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
@@ -194,14 +228,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A live run needed what some containers lack](a-live-run-needed-what-containers-lack.md)
 - [A `load` event did nothing to a negative load that had a generation profile](a-load-event-missed-a-negative-load-under-a-profile.md)
 - [A stated power that was a resistor made a swing a stir](a-load-of-another-kind-made-a-swing-a-stir.md)
-- [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [An event that host 0 confirmed all alone was lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
 - [After a long crash, one figure depended on where the judge's chunks began](a-long-crash-forgot-the-last-commit.md)
 - [A host that was lost for good passed its islands as tested](a-lost-host-passed-an-untested-island.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
-- [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
 - [An injected reinstatement that was lost with host 0 made `durable` `broken`](a-lost-injected-reinstatement-made-durable-broken.md)
 - [A lost reinstatement that no store kept made `durable` `broken`](a-lost-reinstatement-that-no-store-keeps.md)
+- [A lost store passed for a kept one, if its node had written nothing in the start before](a-lost-store-passed-for-kept-after-an-idle-start.md)
 - [A malformed Modbus answer printed a traceback](a-malformed-modbus-answer-printed-a-traceback.md)
 - [A man in the middle did not count as an attack](a-man-in-the-middle-was-no-attack.md)
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
@@ -244,6 +277,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A rectifier and a battery at one bus became one battery](a-rectifier-became-part-of-a-battery.md)
 - [A run that was refused had moved a live part, and blocked its folder for good](a-refused-run-moved-a-live-part.md)
 - [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
+- [A reinstated node's older sample broke `range`](a-reinstated-nodes-older-sample-broke-range.md)
 - [An injected reinstatement was put off to the end of a duty cycle, and `stop` with it](a-reinstatement-fled-before-the-bursts.md)
 - [A reinstatement in a lagging cell rewrote another cell's past](a-reinstatement-rewrote-another-cells-past.md)
 - [A host that rejoined just past the end never ended](a-rejoin-just-past-the-end-hung-both-hosts.md)
@@ -263,6 +297,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A restart was dated after the node's first rows, and a sound run was `broken`](a-restart-was-dated-after-its-first-rows.md)
 - [A restart went on without rounds that were backed up, and the run was `held`](a-restart-went-on-without-rounds-that-were-backed-up.md)
 - [A restart whose log was lost made sound stores `broken`](a-restart-with-no-log-made-sound-stores-broken.md)
+- [A host that restarted after the end forgot its vote](a-restarted-host-forgot-its-vote.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
 - [A resumed sweep mixed the runs of two FMUs](a-resumed-sweep-mixed-two-fmus.md)
 - [A rig whose converter was at a limit was called `broken`](a-rig-at-its-limit-was-called-broken.md)
@@ -371,6 +406,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
 - [A `load` event for a whole island scaled `generation_kw`](an-islands-load-event-scaled-generation.md)
 - [A core that is offline shifted the others](an-offline-core-shifted-the-others.md)
+- [An old mark had to stand for a fault that nobody had sampled](an-old-mark-stood-for-an-unsampled-fault.md)
 - [An open-ended run "stopped after 689 of 4001 rounds"](an-open-ended-run-cited-a-length.md)
 - [`inject` named a last round of an open-ended run](an-open-ended-run-named-a-last-round.md)
 - ["Cause: overload" was given for an overvoltage at 4% load](an-overload-was-blamed-for-a-swell.md)
@@ -482,10 +518,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
 - [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
 - [`export` left out thinned rounds in silence](export-left-out-thinned-rounds-in-silence.md)
-- [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
+- [`export` added a tap twice on a liar's link, and two taps in the wrong order](export-repeated-a-tap-wrongly.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
-- [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [`--fail-fast` never ended the run of the survivor of two hosts](fail-fast-waited-for-a-backup.md)
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
 - [An honest site with PV on long lines did not share its load](far-bus-parts-the-shares.md)
@@ -656,6 +691,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One round outside the assumptions switched `caught` off for a liar for good](one-round-outside-assumptions-voids-caught.md)
 - [One slow link in short spikes switched `agreement` off for its whole island](one-slow-link-switches-agreement-off.md)
 - [One global that could not be pickled dropped every changed global, in silence](one-unpicklable-global-drops-all-changes.md)
+- [Only an island's last absence counted](only-an-islands-last-absence-counted.md)
 - [A stopped open-ended virtual run exited with 0, although its attacked island never ran](open-ended-virtual-run-holds-without-its-islands.md)
 - [Options with numbers for keys ran as given, but were recorded with strings](options-with-number-keys-were-recorded-as-others.md)
 - [Ordinary exports were refused, and no key helped](ordinary-exports-were-refused.md)
@@ -783,7 +819,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Very noisy voltmeters at a steep droop made the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
 - [The stores of a host's old snapshot kept those of its real disk out](snapshot-stores-shadow-the-real-disk.md)
 - [Some locales' clock times were refused, with wrong advice](some-locales-clocks-were-refused.md)
-- [A profile's spans of time were read as offsets from UTC](spans-of-time-were-read-as-offsets.md)
 - [A unit that a heading spelled another way was passed over](spelled-units-in-headings-pass-unseen.md)
 - [A spike that a link's own delay took over 10 rounds was no measured fault](spike-on-a-slow-link-is-not-measured.md)
 - [An island that was cut into halves wandered out of its voltage limits](split-island-wanders-out-of-its-limits.md)
@@ -830,11 +865,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The test of a launcher's growth counted a backup's connections](the-growth-test-counted-a-backups-connections.md)
 - [The running judge waited for a host that it knew to be lost](the-judge-waited-for-a-lost-host.md)
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
+- [The limit against forged folders refused sound runs, also those of 0.4.0](the-limit-on-strangers-folders-refused-sound-runs.md)
 - [The live page announced a hijack again, and a report hid the attacked island](the-live-page-announced-a-hijack-again.md)
 - [The live page did not count a hijacked node that nobody hears as silent](the-live-page-did-not-count-a-cut-liar-as-silent.md)
 - [The live page hid trouble](the-live-page-hid-trouble.md)
 - [The live page lifted an isolation that no neighbor had](the-live-page-lifted-what-nobody-had.md)
 - [The live page missed a dead host, and took living ones for silent](the-live-page-misjudged-which-hosts-send.md)
+- [The page confirmed an event, and did not say that its host was silent](the-page-confirmed-an-event-that-a-silent-host-lacked.md)
 - [The page of a cut-off host showed a break that was then lost](the-page-showed-what-no-backup-had.md)
 - [`message.reference` followed a broken sensor](the-reference-followed-a-broken-sensor.md)
 - [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
@@ -846,6 +883,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The advised slowdown, and a rig's, left out a slow policy](the-slowdown-left-out-a-slow-policy.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
 - [The test of a launcher's growth had a race](the-test-of-a-launchers-growth-had-a-race.md)
+- [`--timeout` never fired while a feed's pipe had no reader](the-timeout-slept-until-a-feed-had-a-reader.md)
 - [Thinning let a failed gate pass, and hid slow code](thinning-gave-false-passes.md)
 - [Thinning turned `stale` from `not_exercised` into `held`](thinning-turned-an-untested-stale-into-held.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
@@ -867,6 +905,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
 - [Two stops or freezes in one gap were no measured fault](two-stops-in-one-gap-were-no-fault.md)
+- [Two threads that read their first scenarios could crash the process](two-threads-crashed-the-process.md)
 - [One run was both `held` and `broken`](two-verdicts-after-a-partition.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
 - [A built-in policy ignored an option that it did not have](unknown-option-is-ignored.md)

@@ -7,3 +7,5 @@ A model that tested gates bounded a converter's `off_share_hours`. The gate pass
 **Fix.** The gate puts them back for the island's own converters and buses. A misspelled name still has no value.
 
 **Test.** `test_an_energy_of_0_is_a_value_but_a_bus_that_is_not_there_has_none`.
+
+[`unsafe_incidents` had the same mistake](a-gate-failed-on-0-unsafe-incidents.md).

@@ -11,3 +11,6 @@ This was the stated cost of [the limit on what a file may unpack to](a-strangers
 **Open.** Over 33 million rows that pack very well are still refused. The reader would have to take them in batches.
 
 **Test.** `test_a_sound_profile_of_each_second_is_read_however_well_it_packs`. Its case of two years is expected to fail.
+
+**Why the limit stays.** 0.4.0 took 9,490 MiB for a file of 421 KB with 100 million rows. That is worse than a refusal, which CSV gets round.
+Dropping equal rows while reading would fit the sound case into little memory. I guessed that this would change when a `load` event ends, and a trial showed that it does not. But the steps of a table with `bus_column`, the advice for an energy, the search for a row of totals and the notes' counts all need every row. So it was not built.

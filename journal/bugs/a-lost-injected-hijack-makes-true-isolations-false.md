@@ -15,5 +15,5 @@ Since [an event is on two disks](../event-identity.md) before it is obeyed, one 
 
 A log's last segment repeats its events. So if that is there, and so is the note of when each was obeyed, a hole hides no hijack. One bad bit in a lone machine's log still excused every later false isolation. Such a log now counts as having every event. The test is `test_a_hole_in_which_no_event_was_obeyed_hides_no_hijack`.
 
-The doubt stays if the ends of two hosts' logs are lost, or of the only one. The first test above takes a true hijack out of a run's records. What is left is just what a false isolation would have left, so no rule can give 1 for that and not for this.
+The doubt stays if the ends of two hosts' logs are lost, or of the only one. The first test above takes a true hijack out of a run's records. What is left is just what a false isolation would have left, so no rule can give 1 for that and not for this. `test_a_false_isolation_is_broken_although_the_only_log_lost_rows` is expected to fail.
 Trusting a host that came back on its own disk was weighed. But a disk that was restored to just before the event looks the same, and a true isolation would then be `broken`.

@@ -23,4 +23,4 @@ In the second row, runs with any share over 1.05 fell from 119 to 13: to 74 by t
 **The common cause.** The filter sheds in proportion to the excess, so it trails a voltage that the others lower by 0.003 to 0.009 a round, and liars choose when they do.
 [The ramp limit](../the-ramp-limit.md) slows that fall at its source. It mends all four cases, and about four in five of the drawn ones. That entry says what is left.
 
-**Tests.** Those of "a majority" in `tests/attacks/test_attack_sites.py`, and `test_a_false_majority_that_turns_overloads_no_converter_that_it_has_filled`. "a majority keeps causing jumps" is expected to fail.
+**Tests.** Those of "a majority" in `tests/attacks/test_attack_sites.py`, and `test_a_false_majority_that_turns_overloads_no_converter_that_it_has_filled`.

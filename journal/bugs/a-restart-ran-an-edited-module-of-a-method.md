@@ -11,6 +11,8 @@ A model that tested the connectors edited a module that its policy imports in `_
 **The same mistake** let a restarted program import an edited module from beside its script, and a virtual run load an edited plug-in for a later island. Such modules now count as files of the program, and a virtual run keeps its plug-ins' text. The tests are `test_a_later_island_of_a_virtual_run_gets_the_first_version` and the next.
 
 **Open** for a plug-in's module that is first imported after `__init__`. The xfail is that test's case `steer`.
-A model that tested these fixes also got edits past `python -m`, a script without `.py`, a module in another folder, and a module of a later island's plug-in. Those have no test.
+A model that tested these fixes also got edits past `python -m`, a script without `.py`, a module in another folder, and a module of a later island's plug-in. The xfails are the last two tests of `test_plug_in_edits.py`.
 
-**Cost.** A script that rewrites its own module with other bytes at each start now ends the run at a restart, if that module was there before the run. I kept the fix, since a false pass is worse. The xfail is `test_but_a_script_may_generate_its_module_at_each_start`.
+**A regression.** A script that rewrites its own module at each start ended the run at a restart. Its modules are now checked once it has started, and one that was written meanwhile is its output.
+The tests are `test_but_a_script_may_generate_its_module_at_each_start` and `test_a_module_that_it_generates_hides_no_edit_of_another`.
+An edit that is saved during that very start goes unnoticed. A script that rewrites an old module only at its first start still ends the run at a restart.

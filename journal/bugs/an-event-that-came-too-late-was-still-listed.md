@@ -10,6 +10,7 @@ Models that tested `inject` found two forms. On several hosts, an event of which
 A model that tested the mend found two slips. With `--spread`, workers of hosts that were not to act kept the event listed. And `inject` still counted it in the numbers of later events, so hosts now pass withdrawals on.
 
 **What stays.** If `inject` gave up before all had answered, it has said that the event may happen, and that stays listed with its measured fault. `test_nor_is_one_of_which_inject_had_said_that_it_may_still_happen` is expected to fail.
+`test_the_feed_lacks_an_event_that_another_host_had_too_late` shows the same for the feed.
 The gathering could leave out each event that was over on all of its hosts. That was weighed, and not built: it would also drop one that `inject` had confirmed beside a silent host, and would shift the indexes that `inject` has printed since.
 
 **Tests.** `test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed` and `test_an_event_is_withdrawn_if_it_was_over_on_each_host_that_was_to_act`.

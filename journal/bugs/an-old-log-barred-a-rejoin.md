@@ -15,4 +15,14 @@ Accepting any file that has only grown, or that changed while the host ran, woul
 
 **Open** if the host has lost its disk too, and so that note. The xfail is the case `late and no disk`.
 
-A model also found that a rejoin is refused if a plug-in generates a module only when it is missing, and loads it by path. The first mark lacks that module, and the next has it. No mend was tried, and it has no test.
+**Open** too at the start, if the hosts have different logs from an earlier run. A model found that a second run is so refused if an option names the log, or names its folder and the mode is `"a+"`.
+The marks are compared at each greeting, before any plug-in has run. To compare them later would change how hosts join, and was not built. To stop comparing would let hosts with different tables give one verdict again, which is worse.
+The xfail is `test_nor_do_the_hosts_different_logs_of_an_earlier_run_bar_the_start`.
+
+## A module that is generated once
+
+A model found that a rejoin was refused if a plug-in generates a module only when it is missing, and loads it by path. The first mark left that module out as output, and the next had it.
+If a trial load generates a module, the trial is now made again, and only what that generates too is output. This costs one more load.
+The test is `test_one_that_it_generates_only_once_is_in_the_first_mark_too`. Such a module must be the same on all hosts, so it must hold no time stamp.
+
+That is **open**: hosts that each generate it with a stamp refuse each other. Once it is there, it looks just like a module that the user wrote, and to leave those out would let two versions give one verdict. The xfail is `test_hosts_that_each_generate_it_once_with_a_stamp_have_the_same_mark`.

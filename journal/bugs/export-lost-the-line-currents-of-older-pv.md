@@ -10,3 +10,11 @@ The folder's format cannot choose between them, since an old log that is gathere
 Of six small folders of 0.4.0 with PV, a battery or both, four had null currents, and now none has. One of six new ones has a null round, before and after.
 
 The test is `test_a_folder_whose_pv_was_a_fixed_current_exports_its_line_currents`, on three folders that 0.4.0 wrote.
+
+## As a battery runs out or fills up
+
+That null round is **open**. It needs dynamics, PV and a battery. The recorded setpoints are rounded, so the first replay's charge is a little off, which shows in the round in which the charge sets the limit. The second replay has the battery's recorded limits, but the wrong PV.
+
+I tried a third replay, with plain batteries beside today's PV. Of 200 drawn runs with small batteries, 27 had a null round before, and 1 after. In that one the battery fills up, and 6 of its 30 seeds still had a null, for a cause that I did not find. A third plant for half a mend is not in.
+
+The xfail is `test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv`.

@@ -12,3 +12,9 @@ Rounding an intercepted value again put it up to 0.0000027 from what the receive
 
 Allowing each reading a whole step was too much, as a later model found. After a thinned span the replay's noise was out of step, and gave currents that no sensor had read.
 The replay now steps through thinned rounds too, must give the true voltages, and allows no step after any other gap. The test is `test_thinning_changes_no_line_current_of_stepped_sensors`.
+
+A model suspected the nulls of `reported_est_*` too. In 111 fuzzed runs with 2.7 million rows, they were null exactly where `status` was null, `joining` or `sensor_fault`, whatever the label. The controller really has no estimate there. The test is `test_a_reported_estimate_is_null_by_the_status_alone_and_not_by_the_label`.
+
+**Open.** With dynamics, the first round or two after a thinned span have no line currents. The setpoints of that span are gone, so the replay is not yet in the run's state. Six thinned runs without dynamics had no such null. `test_nor_does_it_cost_any_of_a_round_that_is_kept` is expected to fail.
+
+The xfail for a thinned run first had one load step, and passed once on an overloaded machine. Where a span ends depends on timing, and a grid at rest may happen to have the setpoints of the span's start. With a step every 40 rounds, 16 of 16 runs had nulls, at five different ends.

@@ -6,3 +6,5 @@ Now they are asked whenever the hosts hold segments that the verdict lacks, and 
 If a log that the old verdict had is out of reach too, the command says that the verdict is out of date, and exits with 3.
 
 The tests are `test_a_late_log_changes_the_verdict_though_no_table_is_asked_for` and `test_a_verdict_that_is_out_of_date_and_cannot_be_renewed_is_not_repeated`.
+
+The script that first showed it parts four hosts in halves, and expects host 0 to say `held`. That now [takes over half of the hosts](a-replaced-machine-still-spoke-for-its-host.md), so the script stops in its set-up. With status 3 expected there, a model that tested it saw it pass.

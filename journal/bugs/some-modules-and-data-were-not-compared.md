@@ -14,3 +14,9 @@ A module that the run itself has written is left out, since generated code diffe
 The tests are `test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin` and the next. They replace an xfail that asked for the folder in the run's mark, and ask instead for the refusal that the mark is for.
 
 **Open** for a file in it that native code opens, or that is first opened in a later round. The xfail is `test_nor_is_there_a_verdict_if_they_read_it_only_later`. A rejoin also takes data that is newer than the run for its output, as that test's second case shows.
+
+A later model found that hosts did not compare a file that an option names as `~/gains`. Such a word is now expanded. The test is `test_an_option_may_name_a_file_in_the_home_folder`.
+That stays **open** for a link in a named folder that the plug-in resolves before it opens it, which is the xfail after that test.
+
+Also **open** are a module in a zip file, which is no plain file, and one beside a program's script that is a link or has no `.py`. The xfails are `test_the_mark_has_a_module_in_a_zip_file` and the next.
+Resolving the link made its case pass. But a mark names each file by its path, so hosts whose links lead to different folders would then lack each other's files, and be refused. I read that, and did not run it. It is not in. For the other two I built nothing.

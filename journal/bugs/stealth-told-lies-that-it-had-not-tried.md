@@ -28,4 +28,15 @@ These are 30 fresh runs of each, from before those two mends, on 4 to 7 nodes, w
 
 **Open.** A program that is stricter than that small lie still catches it, and may miss a smaller one.
 The imagined plant still does not answer. Twelve liars above were noticed, all in runs that were `broken` anyway. I did not trace those twelve.
-A fixed band on the estimates, such as 0.95 to 1.05, also still isolates it. That has no test.
+A fixed band on the estimates, such as 0.95 to 1.05, also still isolates it. Each of these has an xfail.
+
+## Neighbors that were never usable
+
+A model found that a detector with a lax limit isolated it, if that limit was around the `usable` neighbors or the message's quotes. The imagined detector never reviewed its neighbors, and no imagined message quoted anybody.
+Both now happen. The lies against the eight stock policies and `cusum.py` stayed the same on three islands. The test is `test_stealth_knows_what_a_detector_compares_it_with`.
+
+Once the imagined neighbors were usable, they all had the very same estimates. A model's detector divided by their spread, which ended the run with 3. They now differ in the seventh digit. I first forgot their readings, and another model crashed a detector on those.
+The test is `test_a_detector_may_divide_by_the_spread_of_the_others`. A real spread is wider, so such a detector gets a smaller lie than it would let pass.
+
+That is **open** for other divisors, as a further model showed: the spread of one neighbor's estimates over time, the spread of the board, and a line's current. All are exactly 0 in the imagined grid, so the run ends with 3. 0.4.0 has it too.
+Falling back to small lies on any exception of a copy ended all three crashes. But the detector would then pass a much weaker attack, and nothing would say so, which is worse than no verdict. It is not in. The xfail is `test_or_by_anything_else_that_is_never_zero_in_a_run`.

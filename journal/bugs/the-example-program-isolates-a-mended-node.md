@@ -28,8 +28,28 @@ The program now holds its setpoint while its own readings are off the droop line
 **What failed.** My first form still used each message that was right by chance. A node that holds has a false estimate even then, and `range` newly broke in 23 of 120 runs.
 I laid that to a clip that I had put on the program's own estimate. Without the clip it was 21, but the clip proved needless.
 
-**Cost.** Nodes under `average` take that false estimate in. In 30 runs with two such nodes, `range` newly broke in 6, of which 2 had broken nothing, and `agreement` in 1. Their 2 false isolations stayed, and were not traced.
+**A regression.** Nodes under `average` took that false estimate in, and `range` newly broke in 6 of 30 runs with two such nodes. The program now also keeps such readings out of its estimates.
+
+| 60 fresh runs with a broken sensor and two such nodes, some with a liar | 0.4.0 | holding | now |
+|---|---|---|---|
+| `range` | 22 | 38 | 14 |
+| `agreement` | 15 | 18 | 12 |
+| `safe` | 28 | 21 | 21 |
+| `caught` | 45 | 43 | 43 |
+| a false isolation | 22 | 3 | 3 |
+
+No run newly breaks a promise against the middle column. Against 0.4.0, one breaks `caught` and one has a false isolation. Each of the five runs that I read, of the 14, has a liar, whom `average` believes.
+In 60 more runs in which all nodes run the program, nothing broke. The test is `test_the_example_keeps_its_broken_readings_out_of_its_estimates`, and the xfail for a false isolation follows it.
 
 **Open.** A liar whose sensor is broken too is only `faulty`. Each of the 8 runs that I read, of the 14 that still break `caught`, had one.
 
 The test is `test_the_example_breaks_no_promise_over_a_broken_ammeter`. The expected failure is `test_the_example_isolates_a_liar_whose_sensor_is_broken_too`.
+
+## Rare lies, and a deep drop of the load
+
+Both are **open**. A liar who lies in every second, third or fourth round stays `unnoticed`, since each true message clears the count. I let the count stand until 40 rounds pass without a lie. That caught the liar, but both tests of a noisy ammeter then failed, so it is not in.
+
+If the load falls from 0.8 to 0.08, the voltage reaches 1.10 and is outside its limits for 0.7 s. A drop from 0.5 to 0.15 breaks nothing, and one from 0.8 to 0 gave 18 false isolations.
+I guessed that its voltage estimate is too slow. Five times the weight on its own reading did not end the break, nor did three times the gain on top of that.
+
+The expected failures are `test_the_example_isolates_a_liar_who_tells_the_truth_in_between` and the next.

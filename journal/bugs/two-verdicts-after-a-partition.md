@@ -11,7 +11,7 @@ No rule gives both sides a full verdict. To the stand-in, a host 0 that is cut o
 | No folder without host 0's end is ever `held` | A run whose host 0 is really lost could never be settled. |
 | **Whoever lacks the end of a log says `held` only if no other can give a verdict** | Chosen. |
 
-A stand-in can never know that. Host 0 knows it once half of all hosts have voted for it, since a stand-in needs more than half, and a host votes for only one side.
+A stand-in can never know that. Host 0 knows it once over half of all hosts have voted for it, since a stand-in needs as many, and a host votes for only one side. Half was enough [at first](a-replaced-machine-still-spoke-for-its-host.md).
 Counting the hosts that answer was not enough: a host that came back while host 0 made the tables could count the same ones again.
 Host 0 asks for votes only if it lacks an end. So in a run without a lost host, another can still stand in if host 0 dies while it collects.
 

@@ -1,7 +1,7 @@
 """Small sites that strain the law: converters at their limits, and gangs of liars."""
 
+import math
 from itertools import combinations, pairwise
-from pathlib import Path
 
 import pytest
 from test_attack_protocol import hijack
@@ -172,6 +172,11 @@ SITES = {
     "a minority tilts the voltages": gang(
         "a70 b30 W70 X70 Y20 Z70 c70 d70 e50", 0.5, 0.03, RING, 300,
         hijack("WXYZ", 20, "drive", setpoint=1.5)),
+    "seven stealthy liars in a row": gang(
+        "a20 T50 U100 V100 W20 X20 Y50 Z30 b70 c20 d100 e100 f30 g100 h50 i100", 0.4, 0.05,
+        "aTUVWXYZbcdefghia", 300,
+        hijack("TUVWXYZ", 20, "stealth", voltage="against", readings="equivocate")
+        | {"direction": 1}),
     "one actuator swings": gang(
         "a50 b50 c50 d20 X50", 0.6, 0.04, "Xabcda", 300,
         hijack("X", 20, "actuator") | {"shape": "sine", "hz": 14.3, "share": 1.46}),
@@ -186,6 +191,7 @@ MISSES = {
     "a minority swings the mean": "no healthy node witnesses the voltages that flip",
     "a minority's actuators ramp": "they are a load that never rests, and the board is old",
     "a minority tilts the voltages": "the offsets are old while the tilt grows",
+    "seven stealthy liars in a row": "the shares part by many times their limit",
     "one actuator swings": "the line passes the swing on within the round",
 }
 
@@ -220,7 +226,30 @@ def test_range_holds_once_a_sensor_beside_a_liar_is_mended():
     assert attempt(gridsieve.build(tables)).promises["range"] != "broken"
 
 
+def dipping(load, stiff_droop, seed):
+    """All loads fade away within a second, and return within the next."""
+    ratings = {"a": 50, "b": 10, "c": 50, "d": 30, "e": 50, "f": 30}
+    loads = {"a": 33.3, "b": 5.9, "c": 16, "d": 20.4, "e": 34.3, "f": 10.2}
+    buses = {
+        name: bus(kw, load * loads[name], droop=stiff_droop if name in "be" else 0.08)
+        for name, kw in ratings.items()
+    }
+    lines = dict(zip(pairwise(buses), (0.0132, 0.0085, 0.0098, 0.0105, 0.0073), strict=True))
+    scales = [(1 + math.cos(2 * math.pi * step / 200)) / 2 for step in range(300)]
+    events = [event(300 + step, "load", buses, scale=scale) for step, scale in enumerate(scales)]
+    links = sorted(map(sorted, double_ring("abcdef")))
+    return gridsieve.build(site(buses, lines, links, 850, *events, name="cloud"), seed=seed)
+
+
 def test_a_load_that_dips_and_returns_overloads_no_stiff_converter():
-    site = Path(__file__).with_name("a-load-dips-and-returns.toml")
-    done = gridsieve.run(site, engine="virtual", workers=1, report=False)
-    assert done.verdict.promises["safe"] == "held"
+    assert attempt(dipping(1, 0.01, seed=29)).promises["safe"] == "held"
+
+
+TOO_STIFF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the stiff converters take the returning load first"
+)
+
+
+@pytest.mark.parametrize("stiff_droop", [pytest.param(0.01, marks=TOO_STIFF), 0.04])
+def test_nor_does_a_heavier_one(stiff_droop):
+    assert attempt(dipping(1.5, stiff_droop, seed=1)).promises["safe"] == "held"

@@ -1,6 +1,7 @@
 """An attack does what the manual says against users' policies too, and theirs are recorded."""
 
 from pathlib import Path
+from statistics import median, stdev
 
 import pytest
 
@@ -8,7 +9,7 @@ import gridsieve
 from gridsieve.attacks import Malware
 from gridsieve.control.baselines import Average
 from gridsieve.control.controller import Controller
-from gridsieve.control.neighbor import SUSPECT, Finding
+from gridsieve.control.neighbor import HIJACKED, SUSPECT, Finding
 from gridsieve.engine.node import outfit
 
 PLUG_INS = Path(__file__).with_name("users_plug_ins.py")
@@ -191,6 +192,43 @@ def test_hurried_trials_know_a_detector_that_counts_its_calls():
     assert any(judged)
 
 
+def test_a_copy_that_raises_for_the_rounds_that_it_missed_gets_only_small_lies():
+    class Learns(Average):
+        usual = None
+
+        def judge(self, own, neighbor):
+            gap = abs(neighbor.message.est_share - own.est_share)
+            if own.round == 6010:
+                self.usual = gap
+            if own.round > 6010 and gap > self.usual + 0.1:
+                return Finding(HIJACKED, "far")
+            return None
+
+    tables = {"rounds": 6300, "island": [{"name": "i", "controllers": 3}]}
+    tables |= {"event": [STEALTH | {"at": 6150}], "control": {"policy": Learns}}
+    done = gridsieve.run(tables, engine="virtual", report=False)
+    assert done.verdict.liars[0].fate == "unnoticed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries more kinds of lies")
+def test_hurried_trials_fit_into_a_second_with_a_detector_of_220_microseconds():
+    calls = []
+
+    class Limits(Average):
+        def judge(self, own, neighbor):
+            calls.append(sent := neighbor.message)
+            shares = sent.est_share - own.est_share, sent.share - sent.est_share
+            voltages = sent.est_voltage - own.est_voltage, sent.voltage - sent.est_voltage
+            is_far = max(map(abs, shares)) > 0.1 or max(map(abs, voltages)) > 0.01
+            return Finding(SUSPECT, "far") if is_far and own.round > 100 else None
+
+    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}], "event": [STEALTH]}
+    kit = outfit.kits(scenario := gridsieve.build(tables), b"secret")[1]
+    controller = Controller(kit.site, kit.keys, Limits(kit.site, {}), 1, None, [])
+    Malware(scenario, scenario.islands[0], controller, hurried=True)
+    assert len(calls) * 220e-6 < 1
+
+
 def test_a_check_for_stuck_readings_hides_no_limit_from_stealth():
     assert 0.05 < share_lie(run([STEALTH], f"{PLUG_INS}:StuckOrFar")) < 0.2
 
@@ -203,3 +241,101 @@ def test_nor_does_one_that_asks_for_the_noise_of_the_data_sheet():
 def test_neither_a_lasting_mark_nor_a_field_of_the_readings_spoils_the_trials(detector):
     done = run([STEALTH], f"{PLUG_INS}:{detector}")
     assert share_lie(done) > 0.02 and done.verdict.liars[0].fate == "unnoticed"
+
+
+class Compares(Average):
+    def judge(self, own, neighbor):
+        sent = neighbor.message
+        others = [one for one in own.neighbors if one is not neighbor]
+        shares = {
+            "usable": [one.message.est_share for one in others if one.usable],
+            "verdict": [one.message.est_share for one in others if one.holds.verdict == "trusted"],
+            "quotes": list(sent.quoted_shares),
+            "loaded": [own.est_share] if any(own.sample.lines) else [],
+        }[self.options["against"]]
+        is_far = own.round > 200 and shares and abs(sent.est_share - median(shares)) > 0.2
+        return Finding(HIJACKED, "far") if is_far else None
+
+
+UNLIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its imagined grid differs")
+
+
+@pytest.mark.parametrize(
+    "against", ["usable", "verdict", "quotes", pytest.param("loaded", marks=UNLIKE)]
+)
+def test_stealth_knows_what_a_detector_compares_it_with(against):
+    if proofs(run([], Compares, against=against)):
+        pytest.fail("it objects to the truth")
+    done = run([STEALTH], Compares, against=against)
+    assert proofs(done) == set() and share_lie(done) > 0.02
+
+
+@pytest.mark.parametrize("against", ["usable", "readings", "quotes"])
+def test_a_detector_may_divide_by_the_spread_of_the_others(against):
+    class Scores(Average):
+        def judge(self, own, neighbor):
+            sent = neighbor.message
+            others = [one for one in own.neighbors if one is not neighbor and one.usable]
+            shares = {
+                "usable": [one.message.est_share for one in others],
+                "readings": [one.message.share for one in others],
+                "quotes": list(sent.quoted_shares),
+            }[against]
+            if own.round < 100 or len(shares) < 2:
+                return None
+            gap = abs(sent.est_share - median(shares))
+            return Finding(SUSPECT, "far") if gap / stdev(shares) > 6 and gap > 0.05 else None
+
+    assert share_lie(run([STEALTH], Scores)) > 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=gridsieve.SimulatorError, reason="it imagines exact zeros")
+@pytest.mark.parametrize("divisor", ["past", "board", "line"])
+def test_or_by_anything_else_that_is_never_zero_in_a_run(divisor):
+    class Scores(Average):
+        past = ()
+
+        def judge(self, own, neighbor):
+            if own.round >= 50 and neighbor.slot == 0:
+                self.past = (*self.past[-4:], neighbor.message.est_share)
+                board = [entry.share for entry in own.board.entries if entry.counted]
+                values = {"past": self.past, "board": board, "line": [0.0, *own.sample.lines]}
+                if len(values[divisor]) > 2:
+                    own.record("score", 1 / stdev(values[divisor]))
+
+    try:
+        run([], Scores)
+    except gridsieve.SimulatorError as error:
+        pytest.fail(str(error))
+    run([STEALTH], Scores)
+
+
+@UNLIKE
+def test_stealth_stays_within_fixed_limits_on_the_estimates():
+    class Band(Average):
+        def judge(self, own, neighbor):
+            sent = neighbor.message
+            is_within = 0.95 < sent.est_voltage < 1.05 and 0.1 < sent.est_share < 0.9
+            return None if is_within or own.round < 200 else Finding(HIJACKED, "out of band")
+
+    if proofs(run([], Band)):
+        pytest.fail("it objects to the truth")
+    assert proofs(run([STEALTH], Band)) == set()
+
+
+@pytest.mark.serial
+def test_a_roll_call_waits_while_the_trials_of_stealth_go_on(shell):
+    """Each of the first 60 instances in a process takes 0.2 s, so all take twice the wait."""
+    (shell.folder / "slow.py").write_text(
+        "import time\nfrom gridsieve.control.baselines import Average\nMADE = []\n"
+        "class Slow(Average):\n    def __init__(self, *given):\n"
+        "        super().__init__(*given); MADE.append(0); time.sleep(0.2 * (len(MADE) <= 60))\n"
+        "    def judge(self, own, neighbor):\n"
+        "        return FAR if abs(neighbor.message.est_share - own.est_share) > 0.1 else None\n"
+        "from gridsieve.control.neighbor import Finding\nFAR = Finding('suspect', 'far')\n"
+    )
+    event = 'event=[{at=20,do="hijack",nodes=["isle/1"],attack="stealth"}]'
+    options = "--policy", "slow.py:Slow", "--set", event, "--rounds", 40, "--wait", 6
+    with shell.start("run", "small.toml", "--out", "o", "--no-report", *options) as command:
+        said = command.communicate()[1]
+    assert "roll call" not in said and gridsieve.open_run(shell.folder / "o").verdict.liars

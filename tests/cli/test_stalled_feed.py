@@ -30,3 +30,13 @@ def test_it_gets_whole_lines_and_all_of_them_if_it_resumes(tmp_path, monkeypatch
             assert not writer.is_alive()
         rounds = [json.loads(line)["round"] for line in reader]
     assert rounds == [*range(LINES if resumes else len(rounds))] != []
+
+
+def test_the_timeout_ends_the_wait_for_a_reader_that_never_comes(shell):
+    os.mkfifo(shell.folder / "pipe")
+    with shell.start("run", "small.toml", "--feed=pipe", "--timeout=0.5", "--out=run") as command:
+        try:
+            said = command.communicate(timeout=60)[1]
+        finally:
+            command.kill()
+    assert (command.returncode, "--timeout of 0.5 s ran out" in said) == (3, True)

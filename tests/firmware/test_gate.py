@@ -269,6 +269,30 @@ def test_only_the_host_with_the_verdict_writes_the_outcome(shell, monkeypatch):
     assert json.loads((shell.folder / "feed").read_text().splitlines()[-1])["gate"] == "failed"
 
 
+def test_no_incident_of_a_cause_is_a_value(shell):
+    expecting(shell, "at_most.unsafe_incidents.none = 0")
+    shell(*VIRTUAL)
+
+
+def test_a_cause_of_no_unsafe_incident_counts_0_but_a_misspelled_one_has_no_value(shell):
+    causes = "none", "overload", "held", "unseen", "weak_lines", "step", "overlaod"
+    expecting(shell, "\n".join(f"at_most.unsafe_incidents.{one} = 0" for one in causes))
+    shell(*VIRTUAL, expect=4)
+    assert cases(shell, "failure") == ["unsafe_incidents.overlaod is at most 0"]
+
+
+def test_nor_has_any_in_a_run_that_ended_within_its_start_up(shell):
+    expecting(shell, "at_most.unsafe_incidents.none = 0")
+    shell(*VIRTUAL, "--set", "rounds=150", "--set", "event=unset", expect=4)
+    assert cases(shell, "failure") == ["unsafe_incidents.none is at most 0"]
+
+
+def test_and_one_that_has_some_keeps_its_count(shell):
+    expecting(shell, 'broken = ["safe"]\nat_most.unsafe_incidents = {overload = 0, step = 0}')
+    shell(*VIRTUAL, "--set", "limits.share=0.3", expect=1)
+    assert cases(shell, "failure") == ["unsafe_incidents.overload is at most 0"]
+
+
 def test_an_energy_of_0_is_a_value_but_a_bus_that_is_not_there_has_none(shell):
     figures = "converters.isle/0.off_share_hours", "unserved_kwh.isle/0", "unserved_kwh.isle/9"
     expecting(shell, "\n".join(f'at_most."islands.0.energy.{one}" = 5' for one in figures))

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 import tomllib
+from contextlib import closing, nullcontext
 
 import numpy as np
 import pytest
@@ -90,6 +91,20 @@ def test_only_the_round_of_a_lost_answer_is_without_the_rig(gateway):
     rig._device.close()
     assert fresh == [round != 20 for round in range(200)]
     assert [(one.round, one.until) for one in seen if isinstance(one, NoRig)] == [(20, 21)]
+
+
+def test_a_foreign_setpoint_of_one_poll_costs_that_sample_and_is_overwritten(gateway):
+    scenario, seen, fresh = load(**{"rig.port": gateway.port, "rig.timeout_s": 10}), [], []
+    rig = RigModel(scenario, scenario.rig, lambda: len(fresh), seen.append)
+    rig.state.setpoints[1] = 1.0
+    rig._borrower.writing = nullcontext  # nobody need put this rig's setpoints back
+    with closing(rig._device):
+        for round in range(10):
+            if round == 5:
+                gateway.put(1, 50 * 390)
+            fresh.append(rig.step(round))
+    assert fresh == [round != 5 for round in range(10)]
+    assert seen == [NoRig(5, 6)]
 
 
 @pytest.mark.serial

@@ -67,6 +67,15 @@ def test_stealth_stays_within_what_the_program_accepts(tmp_path):
     assert example(tmp_path, event=[stealth], rounds=400).verdict.liars[0].fate == "unnoticed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lie can be tried on a program")
+def test_and_within_what_a_stricter_one_accepts(tmp_path):
+    stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
+    strict = STEADY.replace("sent != 0.5", "abs(sent - 0.5) > 0.01")
+    command = [sys.executable, "-c", strict, str(tmp_path / "log")]
+    program = {"nodes": [f"isle/{n}" for n in range(4)], "command": command, "screens": True}
+    assert four_steady(tmp_path, stealth, program=[program]).verdict.liars[0].fate == "unnoticed"
+
+
 def test_an_island_whose_policy_screens_is_refused(tmp_path):
     with pytest.raises(gridsieve.InputError, match="screens too"):
         example(tmp_path, control={"policy": "screened"})
@@ -289,10 +298,41 @@ def test_the_example_breaks_no_promise_over_a_broken_ammeter(tmp_path, fault, si
     assert (verdict.status, verdict.false_isolations) == ("held", 0)
 
 
+def mixed(folder, node, **fault):
+    """The nodes 1 and 2 run `average`, which takes in whatever it is sent."""
+    nodes = {"program.0.nodes": [f"isle/{n}" for n in (0, 3, 4, 5)]}
+    event = BROKEN | {"nodes": [f"isle/{node}"], **fault}
+    return example(folder, event=[event], rounds=450, **nodes).verdict
+
+
+@pytest.mark.parametrize("fault", [{"fault": "bias", "size": 0.65}, {"fault": "dead"}], ids=str)
+def test_the_example_keeps_its_broken_readings_out_of_its_estimates(tmp_path, fault):
+    assert mixed(tmp_path, 3, **fault).promises["range"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that node steers by its sensor")
+def test_the_example_isolates_no_broken_node_that_does_not_run_it(tmp_path):
+    assert mixed(tmp_path, 2, fault="noise", size=0.5).false_isolations == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the lie for the fault")
 def test_the_example_isolates_a_liar_whose_sensor_is_broken_too(tmp_path):
     events = [BROKEN | {"fault": "bias", "size": -0.2}, LIAR | {"at": 300, "nodes": ["isle/3"]}]
     assert example(tmp_path, event=events, rounds=400).verdict.promises["caught"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a true message clears its count")
+@pytest.mark.parametrize("every", [2, 3])
+def test_the_example_isolates_a_liar_who_tells_the_truth_in_between(tmp_path, every):
+    verdict = example(tmp_path, event=[LIAR | {"every": every}], rounds=400).verdict
+    assert verdict.promises["caught"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends the swell too late")
+def test_the_example_is_safe_after_a_deep_drop_of_the_load(tmp_path):
+    drop = {"at": 250, "do": "load", "island": "isle", "scale": 0.1}
+    verdict = example(tmp_path, event=[drop], rounds=400, **{"island.0.load": 0.8}).verdict
+    assert verdict.promises["safe"] == "held"
 
 
 def test_the_example_isolates_one_that_lies_from_its_repair_on(tmp_path):

@@ -5,7 +5,9 @@ import struct
 import pytest
 from judge_rigs import calm, event
 from judge_spoiling import holds, pair
+from pandas.testing import assert_frame_equal
 
+from gridsieve.control.controller import Controller
 from gridsieve.control.wire.packet import sender_of
 
 HOSTS = [{"name": "a", "nodes": ["i/0"], "islands": ["i"]}, {"name": "b", "nodes": ["i/1"]}]
@@ -93,3 +95,38 @@ def test_in_format_2_lost_heartbeats_mean_that_a_few_lies_may_be_lost(
     run.info(engine="live", hosts=hosts, lossy=[way])
     run.set("verdicts", f"{pair('i/1', 'i/0')} and verdict == 'hijacked'", verdict="suspect")
     assert run.judge().promises["caught"] == status
+
+
+class Unheeding(Controller):
+    """Nodes 0 and 1 throw each other's messages of round 50 away."""
+
+    def receive(self, frame):
+        if self.own.round != 51 or {self.site.index, sender_of(frame.dump())} != {0, 1}:
+            super().receive(frame)
+
+
+def in_format_2(path, *, lost):
+    """A real network loses the lie and no heartbeat, or a flawed controller ignores it."""
+    loss = {"at": 50, "until": 51, "do": "link", "links": [["i/0", "i/1"]], "loss": 1.0}
+    if lost:
+        run = calm(path, lie(50, until=51), loss, rounds=120)
+        run.forget(1)
+        run.set("lies", "to == 'i/1'", delivered=50)
+    else:
+        run = calm(path, lie(50, until=51), rounds=120, options={"build": Unheeding})
+    run.as_format_2()
+    run.write("rounds", run.read("rounds").drop(columns="delivered"))
+    run.info(engine="live", hosts=HOSTS)
+    return run
+
+
+def test_in_format_2_a_lost_lie_leaves_the_tables_of_one_that_was_ignored(tmp_path):
+    one, other = (in_format_2(tmp_path / str(lost), lost=lost) for lost in (True, False))
+    for table in (path.stem for path in one.path.glob("*.parquet")):
+        assert_frame_equal(one.read(table), other.read(table), check_dtype=False, check_exact=True)
+    assert other.judge().promises["caught"] == "broken"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no table says whether it arrived")
+def test_in_format_2_a_lost_lie_is_not_due(tmp_path):
+    holds(in_format_2(tmp_path / "run", lost=True))

@@ -395,3 +395,22 @@ def test_a_hijack_whose_value_is_the_truth_tests_nothing(tmp_path, keys):
     verdict = calm(tmp_path / "run", hijack, rounds=130, isle=isle, sensors=exact).judge()
     assert (verdict.exit_code, verdict.promises["caught"]) == (0, "not_exercised")
     assert "never came to tell a lie" in verdict.notes[0]
+
+
+@pytest.mark.parametrize("gap", ["a pause", "no plant"])
+def test_an_old_mark_is_not_taken_for_one_of_a_fault_that_nobody_has_sampled(tmp_path, gap):
+    """The second fault begins in the gap, and its node needs a few samples to see it."""
+    dead, nodes = {"sensor": "current", "fault": "dead"}, [f"i/{at}" for at in range(8)]
+    faults = event(30, "sensor", "i/0", until=100, **dead), event(200, "sensor", "i/0", **dead)
+    same = {"rounds": 500, "isle": island("i", load_kw=3), "converters": {"lag_ms": 25}}
+    run = calm(tmp_path / "run", *faults, event(150, "pause", *nodes, until=400), **same)
+    if gap == "no plant":
+        run.forget(2)
+        run.measure("no_plant", 150, 400, *nodes)
+        run.info(engine="live")
+    marks = run.read("verdicts").query(f"{pair('i/1', 'i/0')} and round > 30")
+    assert list(marks.verdict) == ["faulty", "stale", "trusted", "faulty"]
+    assert run.judge().promises["caught"] == "held"
+    run.mark(420, "i/1", "i/0", "trusted")
+    run.mark(421, "i/1", "i/0", "faulty")
+    assert [one.round for one in run.judge().findings["caught"].violations] == [420]

@@ -161,3 +161,10 @@ def test_a_flaw_is_found_as_the_run_goes_on_and_afterwards(tmp_path, name, nuisa
 def test_the_sound_controller_passes(tmp_path, name, nuisance):
     verdict = run_of(tmp_path / "run", Controller, NUISANCES[nuisance], FLAWS[name][1]).judge()
     assert (broken(verdict), verdict.inconclusive) == (set(), [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value may predate the window")
+def test_a_node_that_is_mostly_paused_must_still_commit_its_own_setpoint(tmp_path):
+    flaw, _, clause = FLAWS["commits another"]
+    flawed = run_of(tmp_path / "run", flaw, during(now_and_then("pause", "i/0", 12, 9)))
+    assert ("durable", clause) in broken(flawed.judge())

@@ -26,6 +26,12 @@ def test_an_island_that_stays_away_must_have_run_half_of_its_rounds(still, first
     assert (verdict.exit_code, verdict.inconclusive) == (status, [words] * bool(status))
 
 
+@pytest.mark.parametrize(("back", "status"), [(380, 0), (381, 3), (650, 3)])
+def test_its_earlier_absences_count_too(still, back, status):
+    lose(still, "i", 80, back)
+    assert lose(still, "i", 700).exit_code == status
+
+
 @pytest.mark.parametrize(("first", "status"), [(59, 3), (60, 0)])
 def test_a_short_run_may_lose_its_last_200_rounds(tmp_path, first, status):
     assert lose(calm(tmp_path / "run", rounds=260), "i", first).exit_code == status

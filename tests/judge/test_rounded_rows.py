@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow.parquet as pq
+import pytest
 from judge_rigs import TRIAL, broken, event, island, record
 
 from gridsieve.control.controller import Controller
@@ -9,6 +10,7 @@ from gridsieve.judge.promises.commits import Memory
 from gridsieve.records.rounding import STEP, rounded
 
 TINY = 1e-12
+ROUNDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records are rounded")
 
 
 class Creeping(Controller):
@@ -88,3 +90,31 @@ def test_a_small_droop_does_not_magnify_the_rounding_into_a_failure(tmp_path):
     }
     found = broken(record(tmp_path / "run", tables).judge())
     assert ("range", "the asked share fits the plant") not in found
+
+
+def apart(path, lowest, by):
+    """Node 0 reports a voltage that is this far above all others'."""
+
+    class Apart(Controller):
+        def finish(self):
+            output = super().finish()
+            output.est_voltage = 1 + lowest * STEP + by * (self.site.index == 0)
+            return output
+
+    return record(path, {"rounds": 210, "island": [island("i", 4)]}, build=Apart)
+
+
+@pytest.mark.parametrize("lowest", [10.0, 9.6])
+def test_estimates_just_inside_and_just_outside_a_limit_leave_the_same_rows(tmp_path, lowest):
+    one, other = (apart(tmp_path / str(by), lowest, by) for by in (0.0049999, 0.0050001))
+    assert one.read("rounds").equals(other.read("rounds"))
+
+
+@pytest.mark.parametrize("exact", [True, pytest.param(False, marks=ROUNDED)])
+@pytest.mark.parametrize(
+    ("lowest", "by", "due"), [(10.0, 0.0049999, "held"), (9.6, 0.0050001, "broken")]
+)
+def test_they_get_their_own_verdicts(tmp_path, request, exact, lowest, by, due):
+    if exact:
+        request.getfixturevalue("exact_records")
+    assert apart(tmp_path / "run", lowest, by).judge().promises["agreement"] == due

@@ -5,6 +5,10 @@ import math
 import pytest
 from judge_rigs import calm, event, island
 from judge_spoiling import excuses, fails, holds, rows
+from judge_streaming import streamed
+
+from gridsieve.judge.island import judge_island
+from gridsieve.tools.archive import Archive
 
 
 @pytest.mark.parametrize("what", ["voltage", "share"])
@@ -50,6 +54,50 @@ def test_a_node_is_bound_again_60_rounds_after_its_mending_or_once_reinstated(ru
     holds(run)
     run.set("rounds", rows("holm/3", round), est_voltage=0.5)
     assert fails(run, "range", "voltage estimate outside the range").round == round
+
+
+@pytest.mark.parametrize(("what", "value"), [("voltage", 0.97), ("share", 0.9)])
+def test_a_reinstated_node_may_report_the_older_sample_that_it_has(run, what, value):
+    """holm/3 is reinstated in round 720."""
+    clause = f"{what} estimate outside the range"
+    run.info(engine="live")
+    run.set("plant", rows("holm/3", 719), **{f"sensed_{what}": value})
+    run.set("rounds", rows("holm/3", 721), sample_age=2, **{f"est_{what}": value})
+    holds(run)
+    (case,) = (one for one in Archive(run.path).cases([]) if one.island.name == "holm")
+    assert streamed(case, 1) == judge_island(case)
+    for age in (0, 1, 3):  # it had another sample
+        run.set("rounds", rows("holm/3", 721), sample_age=age)
+        assert fails(run, "range", clause).round == 721
+
+
+@pytest.mark.parametrize(
+    ("taken", "had", "reported"),
+    [
+        (717, 719, 721),  # only while it was hijacked
+        (719, 722, 721),  # not yet
+        (711, 722, 722),  # too old
+        (719, 721, 922),  # too long ago
+        (349, 351, 351),  # of a broken sensor
+        (500, 505, 701),  # a healthy node's counts from when it was taken
+    ],
+)
+def test_no_other_old_sample_backs_an_estimate(run, taken, had, reported):
+    run.info(engine="live")
+    run.set("plant", rows("holm/3", taken), sensed_share=0.9)
+    run.set("rounds", rows("holm/3", had), sample_age=had - taken)
+    run.set("rounds", rows("holm/5", reported), est_share=0.9)
+    assert fails(run, "range", "share estimate outside the range").round == reported
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts from the last node")
+def test_a_node_may_report_what_it_sensed_while_its_reinstatement_was_late_elsewhere(run):
+    """holm/3 is reinstated in round 720, and the last node has that order in round 724."""
+    run.info(engine="live")
+    run.set("events", "do == 'reinstate' and node == 'holm/3'", round=724)
+    run.set("plant", rows("holm/3", 722), sensed_share=0.9)
+    run.set("rounds", rows("holm/3", 724), est_share=0.9)
+    assert run.judge().promises["range"] == "held"
 
 
 def test_nan_and_infinity_are_not_inside(run):

@@ -15,6 +15,16 @@ from gridsieve.tools.explain import explain
 LIAR, OBSERVER = "i/3", "i/4"
 NODES = [f"i/{at}" for at in range(8)]
 HIJACK = event(60, "hijack", LIAR, attack="offset", share=0.1, until=120)
+HASTY = """
+from gridsieve.control.neighbor import HIJACKED, Finding
+from gridsieve.control.screened import Screened
+
+class Hasty(Screened):
+    def judge(self, own, neighbor):
+        if own.round == 60 and neighbor.message.sender == 3:
+            return Finding(HIJACKED, "no reason")
+        return super().judge(own, neighbor)
+"""
 
 
 def lose_host(run, nodes=NODES, **info):
@@ -165,6 +175,17 @@ def test_a_hijack_that_was_lost_with_its_log_makes_no_isolation_false(
     assert run.judge().exit_code == explained(run).exit_code == status
     run.info(every_event=True)
     assert run.judge().exit_code == explained(run).exit_code == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost hijack leaves the same")
+def test_a_false_isolation_is_broken_although_the_only_log_lost_rows(tmp_path):
+    (tmp_path / "hasty.py").write_text(HASTY)
+    run = calm(tmp_path / "run", rounds=130, control={"policy": f"{tmp_path}/hasty.py:Hasty"})
+    if run.judge().exit_code != 1:
+        pytest.fail("with all of its rows, the isolation must be false")
+    lost = {"host": 0, "round": 5, "until": 30, "last_moments": False}
+    run.info(hosts=[{"name": "a", "nodes": NODES}], gone=[lost])
+    assert run.judge().exit_code == 1
 
 
 @pytest.mark.parametrize("stored", [290, 300, 420])

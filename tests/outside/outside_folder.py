@@ -18,7 +18,7 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 
 COLUMNS = {
     "rounds": "round node status est_voltage est_share asked_share setpoint committed heard "
-    "late_ms",
+    "late_ms sample_age",
     "plant": "round node voltage share sensed_voltage sensed_share setpoint",
     "buses": "round bus voltage",
     "verdicts": "round observer subject verdict reason synced_round",

@@ -201,6 +201,7 @@ class Grid:
         siemens = np.array([1 / line["ohm"] for line in self.spec["lines"]])
         kw_per_unit = siemens * self.spec["volts"] ** 2 / 1000
         states, state = np.unique(self.closed, axis=0, return_inverse=True)
+        state = state.ravel()  # NumPy 2.0.0 gives it as a column
         inverses = [np.linalg.pinv(incidence.T * kw_per_unit * on @ incidence) for on in states]
         for _ in range(4):
             injected = -self.drawn(voltage)

@@ -91,6 +91,10 @@ def in_range(isle: Island) -> Iterator[str]:
             followed += [
                 np.where(lately(~isle.sound, 60), end, np.nan) for end in (own.min(), own.max())
             ]
+        age = np.nan_to_num(isle.column["sample_age"]).astype(int)
+        taken = (np.arange(isle.rounds)[:, None] - age).clip(0), np.arange(len(isle.nodes))
+        handed_over = (isle.sound & ~isle.honest)[taken] & (age <= 10)  # across a reinstatement
+        sensed.append(np.where(handed_over, sensed[0][taken], np.nan))
         sensed = np.hstack([np.where(isle.healthy, values, np.nan) for values in sensed])
         low = window(np.fmin.reduce(sensed, axis=1)).min().to_numpy()
         high = window(np.fmax.reduce(sensed, axis=1)).max().to_numpy()

@@ -123,8 +123,8 @@ def test_no_restart_runs_another_version_of_a_scripts_module(shell):
     assert "gains.py has changed since" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an edit")
-def test_but_a_script_may_generate_its_module_at_each_start(shell):
+@pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
+def test_but_a_script_may_generate_its_module_at_each_start(shell, engine):
     (shell.folder / "gains.py").write_text("X = 1")
     (shell.folder / "fw.py").write_text(
         "open('gains.py', 'ab', 0).write(b'#')\n"
@@ -132,4 +132,54 @@ def test_but_a_script_may_generate_its_module_at_each_start(shell):
         "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
     )
     program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
-    shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", "virtual")
+    shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", engine)
+
+
+SCRIPT = """
+open("fw/made.py", "ab", 0).write(b"#")
+import sys; sys.path += [".", "fw"]
+import gains, made
+input(); print("ready", flush=True)
+for line in sys.stdin:
+    round, _, now, *_ = line.split(); print(round, now, flush=True)
+    if round == "5": open(gains.__file__, "ab", 0).write(b"0")
+"""
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="that module is not watched")
+
+
+def said_by(shell, *words):
+    with shell.start(*RUN[:-1], 80, "--engine", "virtual", *words) as run:
+        said = run.communicate()[1]
+    if run.returncode == 2:
+        pytest.fail(said)
+    return said
+
+
+@pytest.mark.parametrize(
+    ("words", "module"),
+    [
+        ('"fw/main.py"', "fw/gains.py"),
+        pytest.param('"fw/main.py"', "gains.py", marks=UNSEEN),
+        pytest.param('"-m", "fw.main"', "gains.py", marks=UNSEEN),
+    ],
+    ids=["beside", "elsewhere", "by name"],
+)
+def test_a_module_that_it_generates_hides_no_edit_of_another(shell, words, module):
+    (shell.folder / "fw").mkdir()
+    (shell.folder / module).write_text("X = 1")
+    (shell.folder / "fw" / "made.py").touch()
+    (shell.folder / "fw" / "main.py").write_text(SCRIPT)
+    program = f'program=[{{nodes=["isle/1"],command=["{sys.executable}",{words}]}}]'
+    assert "gains.py has changed since" in said_by(shell, *EARLY_CRASH, "--set", program)
+
+
+@UNSEEN
+def test_nor_does_a_later_virtual_island_import_an_edited_module(shell):
+    head = "from gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
+    edit = "  def steer(self, *a): open('gains.py', 'ab', 0).write(b'0'); return super().steer(*a)"
+    (shell.folder / "a.py").write_text(head + edit)
+    (shell.folder / "b.py").write_text(head + "  import sys; sys.path.append('.'); import gains")
+    (shell.folder / "gains.py").write_text("X = 1")
+    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
+    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
+    assert "gains.py has changed since" in said_by(shell, "--workers", 1)

@@ -2,9 +2,11 @@
 
 import gc
 import os
+import shutil
 import subprocess
 import sys
 import time
+import zipfile
 from pathlib import Path
 from random import Random
 
@@ -160,7 +162,6 @@ def test_a_log_that_the_top_level_opens_gets_every_line(shell, engine):
     assert sorted((shell.folder / "log").read_text().split()) == list("012345")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker loads the file")
 def test_so_does_one_that_it_empties_beside_other_workers(shell):
     write(shell, "LOG = open('log', 'w')", "print(site.name, file=LOG)")
     island = '[[island]]\nname = "{}"\ncontrollers = 3\n'
@@ -169,7 +170,6 @@ def test_so_does_one_that_it_empties_beside_other_workers(shell):
     assert len((shell.folder / "log").read_text().split()) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's load finds its logs")
 def test_and_that_of_a_class(shell):
     with (shell.folder / "log").open("a") as log:
 
@@ -181,6 +181,69 @@ def test_and_that_of_a_class(shell):
         scenario = gridsieve.load(shell.folder / "small.toml", policy=Logs, rounds=5)
         gridsieve.run(scenario, engine="virtual")
     assert len((shell.folder / "log").read_text().split()) == 6
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_class_repeats_nothing_that_its_caller_wrote_to_the_log(script, tmp_path, engine):
+    text = """
+        import csv, gzip
+        from gridsieve.control.screened import Screened
+        LOG, OTHER = open("log", "w"), gzip.open("other", "wt")
+        ROWS = csv.writer(LOG)
+
+        class Logs(Screened):
+            def __init__(self, site, options):
+                super().__init__(site, options)
+                ROWS.writerow([site.index])
+
+        with LOG, OTHER:
+            for _ in range(2):
+                ROWS.writerow("h"), OTHER.write("o")
+                gridsieve.run(gridsieve.build(TABLES, policy=Logs), engine=ENGINE)
+        print(gzip.open("other", "rt").read())
+        """
+    assert script(text, engine=engine) == "oo"
+    assert sorted((tmp_path / "log").read_text().split()) == list("00112233hh")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any global may be the class's log")
+def test_a_run_leaves_alone_a_log_that_the_class_never_touches(script):
+    """A fork that flushes it hangs if another thread had its lock."""
+    text = """
+        import os
+        from gridsieve.control.screened import Screened
+        LOG = open("log", "w")
+        LOG.write("mine")
+
+        class Plain(Screened):
+            pass
+
+        gridsieve.run(gridsieve.build(TABLES, policy=Plain), engine=ENGINE)
+        print(os.path.getsize("log"))
+        """
+    assert script(text, engine="virtual") == "0"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker loads the file")
+def test_a_sweeps_workers_lose_no_line_of_a_log_that_each_empties(shell):
+    meet = "open(f'by-{LOADER}', 'w').close(); site.index or meet(); print(site.name, file=LOG)"
+    top = "import glob, time; LOG, LOADER = open('log', 'w'), os.getpid()\n"
+    write(shell, top + "def meet():\n    while len(glob.glob('by-*')) < 2: time.sleep(0.01)", meet)
+    shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", 3, "--workers", 2, "--no-figures")
+    assert len((shell.folder / "log").read_text().split()) == 18
+
+
+@pytest.mark.serial
+@WIPED
+@pytest.mark.parametrize("maker", ["random", "np.random.default_rng()"])
+def test_controllers_that_each_load_a_file_draw_alike_at_its_top_and_only_there(shell, maker):
+    top = f"import random, numpy as np; FIT = {maker}.random(); {HOLDINGS['thread'][0]}"
+    draws = "FIT, random.random(), np.random.default_rng().random()"
+    note = f"open('draws', 'ab', 0).write(b'%r %r %r ' % ({draws}))"
+    write(shell, top, f"{HOLDINGS['thread'][1]}; {note}")
+    shell(*RUN, *CRASH)
+    drawn = (shell.folder / "draws").read_text().split()
+    assert (len(set(drawn[::3])), len(set(drawn))) == (1, 15)
 
 
 def test_a_sweep_keeps_no_lock_between_its_runs(shell):
@@ -276,6 +339,53 @@ def test_a_sweep_is_not_resumed_with_other_data_that_the_plug_in_opens_by_itself
         shell(*words, expect=status)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not noted as data")
+@pytest.mark.parametrize(
+    ("name", "start", "is_there"),
+    [
+        ("limits", "import ctypes; ctypes.CDLL(None).open(b'limits', 0)", True),
+        (".far/limits", "open('.far/limits').close()", True),
+        ("limits", "os.path.exists('limits') and open('limits').close()", False),
+        ("limits", "os.path.exists('limits') or open('limits', 'w'); open('limits')", False),
+    ],
+    ids=["native", "unwatched", "lacked", "made"],
+)
+def test_nor_with_data_that_it_reads_in_other_ways(shell, name, start, is_there):
+    write(shell, start=start)
+    (shell.folder / ".far").mkdir()
+    if is_there:
+        (shell.folder / name).write_text("1")
+    assert resumed_after(shell, name, "2") == 2
+
+
+def test_nor_once_that_data_is_edited_in_a_copy_of_the_project(shell):
+    write(shell, start="os.path.exists('limits') and open('limits').close()")
+    (shell.folder / "limits").write_text("1")
+    shell(*(words := ("sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures")))
+    shell.folder = shutil.copytree(shell.folder, shell.folder / "copy")
+    (shell.folder / "limits").write_text("2")
+    shell(*words, expect=2)
+
+
+def resumed_after(shell, name, text):
+    """The status of a sweep's resume, once a file has that text."""
+    words = "sweep", *RUN[1:4], *RUN[5:], "--seeds", 1, "--no-figures"
+    with shell.start(*words) as sweep:
+        if (said := sweep.communicate()[1]) and sweep.returncode:
+            pytest.fail(said)
+    (shell.folder / name).write_text(text)
+    with shell.start(*words) as sweep:
+        sweep.communicate()
+    return sweep.returncode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
+def test_but_it_is_resumed_after_its_cache_has_grown(shell):
+    write(shell, start="assert open('cache').readline() == 'mine\\n'")
+    (shell.folder / "cache").write_text("mine\n")
+    assert resumed_after(shell, "cache", "mine\nanother run's\n") == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the runs' own output")
 def test_nor_does_it_go_on_with_such_data(shell):
     write(shell, start="site.index or open('gate').read(); open('limits.txt').close()")
@@ -302,12 +412,16 @@ def test_a_generator_at_the_top_of_a_file_gives_the_same_with_any_workers(shell)
     assert len(set((shell.folder / "draws").read_text().split())) == 6
 
 
+def mark_of_a_run(shell, out, *options):
+    shell(*RUN, "--engine", "virtual", "--rounds", 5, "--out", out, *options)
+    return replace(mark_of(shell.folder / out), run="")
+
+
 def marks_before_and_after_an_edit(shell, file, *options):
     marks = []
     for out in "12":
         (shell.folder / file).write_text(f"X = {out}")
-        shell(*RUN, "--engine", "virtual", "--rounds", 5, "--out", out, *options)
-        marks.append(replace(mark_of(shell.folder / out), run=""))
+        marks.append(mark_of_a_run(shell, out, *options))
     return marks
 
 
@@ -331,6 +445,62 @@ def test_but_not_one_that_the_file_generates(shell):
     assert not difference(*marks_before_and_after_an_edit(shell, "other"))
 
 
+def test_one_that_it_generates_only_once_is_in_the_first_mark_too(shell):
+    made = "made = util.module_from_spec(util.spec_from_file_location('made', 'made.py'))"
+    making = "os.path.exists('made.py') or open('made.py', 'wb', 0).write(b'X = 1')"
+    write(shell, f"from importlib import util; {making}; {made}")
+    first, second = marks_before_and_after_an_edit(shell, "other")
+    assert not difference(first, second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the user's own")
+def test_hosts_that_each_generate_it_once_with_a_stamp_have_the_same_mark(shell):
+    making = "os.path.exists('made.py') or open('made.py', 'wb', 0).write(b'#%d' % time.time_ns())"
+    made = "sys.path.insert(0, '.'); made = importlib.import_module('made')"
+    write(shell, f"import importlib, sys, time; {making}; {made}")
+    marks = []
+    for out in "12":
+        marks.append(mark_of_a_run(shell, out))
+        (shell.folder / "made.py").unlink()
+    assert not difference(*marks)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only plain files count as modules")
+def test_the_mark_has_a_module_in_a_zip_file(shell):
+    write(shell, "import sys; sys.path.insert(0, 'lib.zip'); import gains")
+    marks = []
+    for out in "12":
+        with zipfile.ZipFile(shell.folder / "lib.zip", "w") as file:
+            file.writestr("gains.py", f"X = {out}")
+        marks.append(mark_of_a_run(shell, out))
+    assert difference(*marks)
+
+
+UNSOUGHT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the word")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "fw/main.py",
+        pytest.param("link.py", marks=UNSOUGHT),
+        pytest.param("fw/main", marks=UNSOUGHT),
+    ],
+)
+def test_and_one_beside_a_programs_script(shell, script):
+    write(shell)
+    (shell.folder / "fw").mkdir()
+    for name in "fw/main.py", "fw/main":
+        (shell.folder / name).write_text(
+            "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
+            "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
+        )
+    (shell.folder / "link.py").symlink_to("fw/main.py")
+    command = f'command=["{sys.executable}","./{script}"],timeout_s=60'
+    program = "--set", f'program=[{{nodes=["isle/1"],{command}}}]'
+    assert difference(*marks_before_and_after_an_edit(shell, "fw/gains.py", *program))
+
+
 def test_the_mark_has_data_that_is_named_by_a_key(shell):
     write(shell, start="open('model/gains').close()")
     (shell.folder / "model").mkdir()
@@ -342,6 +512,18 @@ def test_what_it_writes_and_reads_back_is_no_such_data(shell):
     write(shell, start="os.system('echo >> log'); open('log').read()")
     for seeds in 2, 3:
         shell("sweep", *RUN[1:4], *RUN[5:], "--seeds", seeds, "--no-figures")
+
+
+class Mute(Attack):
+    def tamper(self, slot, packet):
+        return []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows what it dropped")
+def test_an_attack_that_only_drops_messages_gets_a_verdict(shell):
+    event = {"at": 250, "until": 260, "do": "hijack", "nodes": ["isle/2"], "attack": Mute}
+    scenario = gridsieve.load(shell.folder / "small.toml", overrides={"event": [event]})
+    assert not gridsieve.run(scenario, engine="virtual", report=False).verdict.inconclusive
 
 
 class Snoop(Attack):

@@ -17,6 +17,7 @@ from gridsieve import judge, scenario
 from gridsieve.gathering.conclusion import conclude
 from gridsieve.gathering.follower import STRIDE_ROUNDS
 from gridsieve.gathering.gather import gather
+from gridsieve.gathering.history import History
 from gridsieve.gathering.judged import SETTLING_ROUNDS
 from gridsieve.gathering.outlines import Outlines, lacking
 from gridsieve.judge.island import LOOK_AHEAD
@@ -164,6 +165,17 @@ def test_outlines_are_alike_however_their_segments_came(tmp_path):
     for entry in entries:
         found = Outlines.union(found, Outlines.of([entry]))
     assert found == whole
+
+
+def test_the_cpu_time_is_alike_however_the_outlines_were_read(tmp_path):
+    """A count can fall, in older logs or if a program dies."""
+    segments = life(pair(), 0, range(150))
+    for one, seconds in zip(segments, [1.0, 2.0, 3.0, 2.5, 2.6, 2.7], strict=True):
+        one.cpu_seconds = seconds
+    segments[2].observations = [SlowSync(1, 9, "isle/a")]
+    index = log.index([save(tmp_path, segments)])
+    for found in Outlines.of(index.values()), Outlines.of_all(index):
+        assert History(found).info(pair()).cpu_seconds == 3.0
 
 
 def test_outlines_keep_only_the_newest_dates_of_the_stores_before_each_hole(tmp_path):

@@ -153,3 +153,32 @@ def test_a_host_that_was_held_up_after_it_obeyed_keeps_the_rounds_that_it_confir
         last.stop_round, last.stop_end = 2000, 100  # short rounds make for a long lead
     confirming[0].paces = [Pace(0, 0.0, 199.0), Pace(10, 19.900001, 1.0)]  # so in round 20 by then
     assert gathered(tmp_path, behind + confirming).rounds_run == 100
+
+
+@pytest.mark.parametrize(
+    ("begins_s", "ends", "rounds"),  # the ends that each host logs as confirmed
+    [
+        (20.5, (50, 50), 50),
+        (20.5, (50, 100), 50),
+        (20.5, (100, 100), 100),
+        (19.9, (50, 50), 80),
+        (19.9, (50, 100), 100),
+    ],
+)
+def test_a_host_that_began_only_after_the_order_had_got_nowhere_by_then(
+    tmp_path, begins_s, ends, rounds
+):
+    stopped, back = host(0, range(50), end="asked"), host(1, range(70, 100), end="asked")
+    for last, end in zip((stopped[-1], back[-1]), ends, strict=True):
+        last.stop_round, last.stop_end = 2000, end
+    back[0].paces = [Pace(70, begins_s + 1e-6, 1.0)]
+    assert gathered(tmp_path, stopped + host(1, range(25), end=None) + back).rounds_run == rounds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as having gone on")
+def test_nor_had_host_0(tmp_path):
+    stopped, back = host(1, range(50), end="asked"), host(0, range(70, 100), end="asked")
+    for last in stopped[-1], back[-1]:
+        last.stop_round, last.stop_end = 2000, 50
+    back[0].paces = [Pace(70, 20.5 + 1e-6, 1.0)]
+    assert gathered(tmp_path, stopped + host(0, range(25), end=None) + back).rounds_run == 50

@@ -77,12 +77,15 @@ def test_a_side_that_has_every_end_or_no_rival_holds_it(segments, tmp_path, cut,
 @pytest.mark.parametrize(
     ("count", "claims"),  # in turn: who claims, which hosts it reaches, and whether it wins
     [
-        (2, [(1, [], False), (0, [], True)]),
+        (2, [(1, [], False), (0, [], False)]),
+        (2, [(0, [1], True), (1, [], False)]),
         (3, [(0, [], False), (1, [2], True)]),
         (3, [(0, [2], True), (1, [2], False)]),
         (3, [(0, [1], True), (1, [2], False)]),
         (3, [(1, [2], True), (0, [1, 2], False)]),
-        (4, [(1, [2], False), (0, [3], True)]),
+        (4, [(1, [2], False), (0, [3], False)]),
+        (4, [(0, [2, 3], True), (1, [2, 3], False)]),
+        (5, [(0, [1], False), (1, [2, 3], False), (1, [2, 3, 4], True), (0, [1, 2, 3, 4], False)]),
         (5, [(1, [2, 3], True), (2, [3, 4], True), (0, [3, 4], False)]),
     ],
 )
@@ -188,6 +191,5 @@ def test_nor_does_it_stop_the_run(machines):
         old.ask(Obey(Offer(stop=Stop(9, "asked"))), Obey)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each takes the other for dead")
 def test_host_0_and_its_replacement_never_both_win_the_vote(machines):
     assert not (machines(0, "127.0.0.1").wins() and machines(0, "127.0.0.3").wins())

@@ -78,6 +78,10 @@ def test_an_energy_is_that_of_one_row(site):
         *("Load (amp hours)", "Load (thousands)", "Load (thousands of kW)", "kW in tenths"),
         *("P (x0.1 kW)", "P (kW \u00d70.1)", "P ('000 kW)", "P (10^3 kW)", "P (10³ kW)"),
         *("P (kW 000s)", "P [kW*1e-3]", "P in 1000 kW", "P (kW x10^-2)", "P (1 000 kW)"),
+        *("P (kW·10³)", "P (10³·kW)", "P (kW 10^3)", "P (kW·1000)", "P (kW)*1000", "P (kW 0.1)"),
+        *("x0.5 kW", "P (x0.5 kW)", "P (kW) x 0.5", "L1\u00d70.25 kW", "P (kW*2)", "P (kW/4)"),
+        *("P (2x kW)", "P (x2.5 kW)", "P [0.25 kW/bit]", "Load TWh", "energy_twh", "Load dBm"),
+        *("PV (thousand kW)", "PV (million kilowatts)", "PV (kW) 000"),
         *("Load (terawatts)", "Load (TWh)", "Load (deciwatts)", "Load (dBm)", "Gas (decatherms)"),
         *("Load (kilovoltamperes)", "Load (coulombs)", "Heat (British thermal units)", "E (ktoe)"),
         *("Chiller (tons of refrigeration)", "Work (foot-pounds)", "E (tonnes of oil equivalent)"),
@@ -97,6 +101,7 @@ def test_a_unit_that_is_no_power_or_is_unknown_is_not_taken_for_kilowatts(site, 
         *("Load (min)", "Shop [Main]", "Shop [2]", "HP load", "shop_hp", "MV feeder", "Block J"),
         *("Feeder 11 kV", "Import/Export", "Shop (A/C)", "WH north", "Load (HVAC)", "Boston MA"),
         *("Load (microwave)", "Load (megastore)", "Load (lamps)", "Load (barn)", "Load (yard)"),
+        *("PWH", "pwh", "TWH 2", "DBW-1"),
         *("Load (kitchen)", "Load (Furlongs)"),  # a farm, or a unit: nothing in the table says
     ],
 )
@@ -109,6 +114,13 @@ def test_a_word_that_is_part_of_a_name_is_no_unit(site, heading):
 def test_any_unit_that_is_written_as_a_word_is_refused_by_name(site):
     with pytest.raises(InputError, match="furlongs"):
         site.day(table("time,Load (furlongs)", HOURS), columns={"shop": "Load (furlongs)"})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a name")
+@pytest.mark.parametrize("heading", ["P (10 kW)", "P (x1000)", "P (kW) scale 0.1"])
+def test_so_is_any_scale(site, heading):
+    with pytest.raises(InputError):
+        site.day(table(f"time,{heading}", HOURS), **SUN, columns={"shop": heading})
 
 
 @pytest.mark.parametrize("letter", "ABJVW")
@@ -236,6 +248,13 @@ def test_a_bus_table_in_another_unit_is_refused(site, key, heading):
         site.build(files, buses={"file": "b.csv", key: heading})
 
 
+@pytest.mark.parametrize("heading", ["Droop (%/2)", "Droop (% x0.5)"])
+def test_a_data_sheets_scale_is_not_dropped(site, heading):
+    files = {"b.csv": f"name,rating_kw,load_kw,{heading}\nbat,90,,0.05\nshop,,5,\nmill,,1,"}
+    site.build(files, buses={"file": "b.csv", "droop": heading})
+    assert site.noted("no known unit")
+
+
 def test_a_column_of_units_counts_for_a_line_s_length(site):
     files = {"l.csv": "from,to,ohm_per_km,Length,Units\nbat,shop,1,80,m\nbat,mill,1,90,m"}
     with pytest.raises(InputError, match="'Length' is in m, and length_km is not"):
@@ -262,7 +281,13 @@ def test_a_span_of_time_is_read_as_its_start(site, date, span):
 
 
 @pytest.mark.parametrize("date", ["2026-01-2{} ", "2{}.01.2026 "])
-@pytest.mark.parametrize("both", ["06:00-18:00 18:00-06:00", "00:00-12:00 12:00-00:00"])
+@pytest.mark.parametrize(
+    "both",
+    [
+        *("06:00-18:00 18:00-06:00", "00:00-12:00 12:00-00:00"),
+        *("8:00-20:00 20:00-08:00", "08:00:00-20:00 20:00:00-08:00"),
+    ],
+)
 def test_so_are_two_spans_a_day(site, date, both):
     spans = [date.format(day) + span for day in (1, 2) for span in both.split()]
     assert site.day(table("time,shop", "|".join(spans)), **KW, compress=12 * 3600) == DAY
@@ -292,15 +317,70 @@ def test_four_rows_are_an_hour_apart_either_way(site, times):
     assert site.day(table("time,shop", rows), **KW) == DAY
 
 
-def test_spans_in_a_form_that_is_not_read_are_not_taken_for_offsets(site):
-    rows = "|".join(f"2026-03-02 0{hour}:00:00-0{hour}:59:59.999" for hour in range(5, 9))
+@pytest.mark.parametrize(
+    "span", ["2026-03-02 0{0}:00:00-0{0}:59:59.999", "2026/03/22 0{0}:00:00.000-0{0}:59"]
+)
+def test_spans_in_a_form_that_is_not_read_are_not_taken_for_offsets(site, span):
+    rows = "|".join(span.format(hour) for hour in range(5, 9))
     with pytest.raises(InputError):
         site.day(table("time,shop", rows), **KW)
 
 
-def test_the_zeros_of_a_name_are_no_scale(site):
-    text = table("time,bus_000 (kW)", HOURS)
-    assert site.day(text, columns={"shop": "bus_000 (kW)"}, **KW) == DAY and not site.notes
+@pytest.mark.parametrize(
+    "heading",
+    [
+        *("bus_000 (kW)", "Chargers 4\u00d710 kW", "PV 120x0.4 kW", "Lamps 12 x 0.06 kW"),
+        *("Pump (0.5 kW)", "Pumps (5 kW x2)", "X1.2 (kW)", "Max 0.5 kW", "P (kW).1", "P (kW/3ph)"),
+        *("Flat (A/2) kW", "row_000 (kW)", "Thousand Oaks (kW)", "Hundred Woods (kW)"),
+    ],
+)
+def test_the_numbers_of_a_name_or_a_rating_are_no_scale(site, heading):
+    text = table(f"time,{heading}", HOURS)
+    assert site.day(text, columns={"shop": heading}, **KW) == DAY and not site.notes
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        "22:00 01-13|23:00 01-13|00:00 01-14|01:00 01-14",
+        "22:00:00 31-01|23:00:00 31-01|00:00:00 01-02|01:00:00 01-02",
+        "22:00 - 20260113|23:00 - 20260113|00:00 - 20260114|01:00 - 20260114",
+        "Mar 08 00:00-05:00|Mar 08 01:00-05:00|Mar 08 03:00-04:00|Mar 08 04:00-04:00",
+        "Nov 1 00:00 -0400|Nov 1 01:00 -0400|Nov 1 01:00 -0500|Nov 1 02:00 -0500",
+        pytest.param(
+            "00:00-05:00|01:00-05:00|03:00-04:00|04:00-04:00",
+            marks=pytest.mark.xfail(strict=True, raises=InputError, reason="no date, so no zone"),
+        ),
+    ],
+)
+def test_a_date_or_an_offset_after_a_clock_ends_no_span(site, times):
+    assert site.day(table("time,shop", times), **KW) == DAY
+
+
+@pytest.mark.parametrize("date", ["2026-01-13T", "13.01.2026 ", "Jan 13 ", ""])
+@pytest.mark.parametrize("offsets", ["-05:00 -0500", "-0330 -03:30", "-10:00 -1000"])
+def test_one_offset_may_be_spelled_in_two_ways(site, date, offsets):
+    times = (f"{date}0{hour}:00{offset}" for hour, offset in enumerate(offsets.split() * 2))
+    assert site.day(table("time,shop", "|".join(times)), **KW) == DAY
+
+
+def test_or_in_three(site):
+    offsets = enumerate(["-05:00", "-0500", "-05", "-05"])
+    times = (f"2026-01-13T0{hour}:00:00{offset}" for hour, offset in offsets)
+    assert site.day(table("time,shop", "|".join(times)), **KW) == DAY
+
+
+@pytest.mark.parametrize("half", ["", " AM"])
+def test_nor_is_a_clock_that_a_dash_parts_from_its_date(site, half):
+    times = "|".join(f"Jan 13 2026 - 0{hour}:00{half}" for hour in range(5, 9))
+    assert site.day(table("time,shop", times), **KW) == DAY
+
+
+@pytest.mark.parametrize("date", ["13.01.2026", "01-13", "Mar 22"])
+def test_a_span_before_its_date_is_not_taken_for_an_offset(site, date):
+    spans = "|".join(f"0{hour}:00-0{hour + 1}:00 {date}" for hour in range(4))
+    with pytest.raises(InputError, match="spans of time"):
+        site.day(table("time,shop", spans), **KW)
 
 
 def test_but_times_of_several_zones_are_not(site):

@@ -17,11 +17,13 @@ from gridsieve.judge.words import kwh
 from gridsieve.records.rounding import STEP
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export import export
+from gridsieve.tools.fuzz.trial import trial_of
 from gridsieve.tools.report.history import Timelines
 from gridsieve.tools.study import harm
 from gridsieve.tools.sweep import curves
 from gridsieve.tools.sweep.detection import Detection, Score, ScoreTail
 from gridsieve.tools.sweep.labelling import measure
+from gridsieve.tools.sweep.trial import RunFigures
 
 
 def site(*events, rounds=500, island={}, **more):  # noqa: B006
@@ -194,6 +196,25 @@ def test_the_report_counts_the_incidents_that_are_not_listed(monkeypatch):
     assert f">{causes.count(None)} of the {len(causes):,} incidents that break" in page
 
 
+def test_no_figure_of_a_sweep_or_a_trial_depends_on_how_many_incidents_are_listed(monkeypatch):
+    scales = np.random.default_rng(0).uniform(2, 12, 1300)
+    steps = [
+        {"at": at, "do": "load", "nodes": ["a/1"], "scale": float(scales[at]) if at % 8 else 0.25}
+        for at in range(300, 1300, 4)
+    ]
+    stepped = site(*steps, rounds=1400, limits={"voltage": [0.99, 1.01], "share": 0.7})
+
+    def figures():
+        done = run(stepped)
+        swept = RunFigures.of(done.verdict, stepped, measure(done))
+        return done.verdict.unlisted_incidents, swept, trial_of(done.verdict)
+
+    unlisted, swept, trial = figures()
+    assert unlisted > 300 and swept.overload_a and trial.caused
+    monkeypatch.setattr(safe, "MOST_LISTED", 10**6)
+    assert figures() == (0, swept, trial)
+
+
 def test_the_greatest_overload_in_amperes_is_listed_among_any_number():
     keys = {"island": "a", "what": "share", "until": 0, "seconds": 1, "volts": None, "cause": None}
     small = Incident(node="a/0", round=0, worst=2, limit=1, amperes=20, breaks=True, **keys)
@@ -245,6 +266,16 @@ def test_thinning_changes_no_line_current_of_stepped_sensors(tmp_path):
     both = lines("whole").merge(lines("thinned", disk_budget_gb=1e-4), on=["round", "node", "to"])
     assert both["round"].nunique() < 4000 and both["round"].max() == 4999
     assert (both.current_pu_x != both.current_pu_y).mean() < 1e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the thinned setpoints are gone")
+def test_nor_does_it_cost_any_of_a_round_that_is_kept(tmp_path):
+    """The setpoints keep moving, since timing decides in which round a thinned span ends."""
+    island, load = {"dynamics": True, "load": 0.3}, {"do": "load", "island": "a"}
+    steps = [load | {"at": at, "scale": 1.5 if at % 80 else 1.0} for at in range(200, 5000, 40)]
+    export(run(site(*steps, rounds=5000, island=island, disk_budget_gb=1e-4)).folder, tmp_path)
+    lines = pd.read_parquet(tmp_path / "readings.parquet").dropna(subset="to")
+    assert lines.current_pu.notna().all()
 
 
 def test_a_later_faults_mark_detects_no_attack():

@@ -1,6 +1,7 @@
 """Files from somebody else reach nothing outside their place, and take little memory and time."""
 
 import os
+import pickle
 import re
 import shutil
 import struct
@@ -17,9 +18,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import gridsieve
 from gridsieve import judge, load
 from gridsieve.errors import InputError
-from gridsieve.gathering import absent, checkpoints
+from gridsieve.gathering import absent, checkpoints, draft
+from gridsieve.judge import progress, tables
 from gridsieve.judge.island import IslandJudge
 from gridsieve.records import bulk, log, packing
 from gridsieve.records.info import saved_info
@@ -30,6 +33,7 @@ from gridsieve.scenario import bursts, dumps, loads
 from gridsieve.scenario.parquet import coded_sizes
 from gridsieve.system.unpacking import inflate
 from gridsieve.system.version import build
+from gridsieve.tools.archive import Archive
 
 MOST_BYTES, MOST_CPU_S, MOST_S = 2**30, 20, 60
 ISLAND = '[[island]]\nname = "a"\ncontrollers = 4\ndegree = 3\n'
@@ -144,6 +148,14 @@ def test_a_profile_just_inside_the_limit_takes_little_memory(shell):
     assert "unpacked, it is larger" in refusal(shell, "check", "s.toml")
 
 
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="each time is held as text")
+def test_so_does_one_with_a_column_of_times(shell):
+    rows = pa.table({"time": np.zeros(10**6, int), "all": np.ones(10**6)})
+    repeat(shell.folder / "p.parquet", rows, 30)
+    (shell.folder / "s.toml").write_text(ISLAND + '[[profile]]\nfile = "p.parquet"\n')
+    capped(shell, "check", "s.toml")
+
+
 TOO_LONG = pytest.mark.xfail(strict=True, raises=InputError, reason="all rows are held at once")
 
 
@@ -191,6 +203,36 @@ def test_nor_does_one_that_repeats_a_long_text(shell, theirs, name, column, comm
     repeat(path, rows.append_column(column, text), 1, store_schema=False)
     manifest.write(theirs, sync=False)
     assert capped(shell, *command.split())[0] == status
+
+
+def test_but_marks_that_are_only_many_are_read(shell, theirs):
+    """Each row group is small, and all together spell out to 1.3 GB."""
+    rows = pq.read_table(path := theirs / "verdicts.parquet").slice(0, 1)
+    text = pa.DictionaryArray.from_arrays(np.zeros(1000, "int32"), ["x" * 2**15])
+    rows = rows.take(np.zeros(1000, int)).drop_columns("reason").append_column("reason", text)
+    repeat(path, rows, 40, store_schema=False)
+    assert sum(group.rows for group in tables.locate(path, "observer")["isle"]) == 40_000
+    assert draft._holdings(theirs, set(), {})
+
+
+def test_many_row_groups_take_little_memory(shell, theirs):
+    repeat(path := theirs / "verdicts.parquet", pq.read_table(path).slice(0, 1), 2000)
+    assert capped(shell, "verify", theirs)[0] == 3
+
+
+def test_all_the_events_of_a_scenario_are_read(tmp_path, monkeypatch):
+    """Their table spells out to under a megabyte, so the limit is scaled down."""
+    island = {"name": "a" * 200, "controllers": 16}
+    nodes = [f"{island['name']}/{number}" for number in range(16)]
+    bursts = {"at": 10, "do": "link", "nodes": nodes, "loss": 0.01, "period": 2}
+    scenario = gridsieve.build({"rounds": 410, "island": [island], "event": [bursts]})
+    run = gridsieve.run(scenario, engine="virtual", out=tmp_path / "run")
+    monkeypatch.setattr("gridsieve.system.unpacking._FREE_BYTES", 2**18)
+    monkeypatch.setattr("gridsieve.system.unpacking._TIMES", 25)
+    with pytest.raises(InputError, match="larger than the limit"):
+        list(tables.records(run.folder / "events.parquet", ["node"], []))
+    assert judge.judge(run.folder, workers=1).promises == run.verdict.promises
+    assert len(Archive(run.folder).island(island["name"]).hits[nodes[0]]) == 200
 
 
 def claim_rounds(folder, **more):
@@ -277,3 +319,13 @@ def test_so_do_a_kept_verdict_and_a_checkpoint(tmp_path):
     finally:
         tracemalloc.stop()
     assert inflate(zlib.compress(large := bytes(2**25 + 1)), "it") == large
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its bytes are counted")
+def test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused():
+    class Copy:
+        def __reduce__(self, data=bytes(2**20)):
+            return progress._array, (data, "u1", (len(data),))
+
+    with pytest.raises((InputError, pickle.UnpicklingError)):
+        progress.loads(pickle.dumps([Copy() for _ in range(1200)]), None)

@@ -4,6 +4,7 @@ This is what knowing the code amounts to, and it works on a user's own policy as
 """
 
 from bisect import bisect
+from collections.abc import Callable
 from math import inf, sin, sqrt
 from typing import Final, final
 
@@ -25,6 +26,7 @@ _REHEARSED: Final = 6000  # of the run's first rounds, at most, are played befor
 _HURRIED: Final = 100  # or so many while the clock runs, when long trials would cost rounds
 _SHORT_LEAD_IN: Final = 20  # likewise
 _RETREAT: Final = 0.8  # what is left of a lie after each objection to it
+_APART: Final = 1e-7  # from each imagined node's values to the next one's
 
 
 @final
@@ -36,12 +38,18 @@ class Trials:
     An objection that the truth meets too is to the imagined grid, and says nothing of the lie.
     """
 
-    def __init__(self, events: list[Event], rounds: int, hurried: bool) -> None:
+    def __init__(
+        self, events: list[Event], rounds: int, hurried: bool, on_trial: Callable[[], object] = int
+    ) -> None:
+        self._on_trial = on_trial
         self._first = min([event.at for event in events], default=0)
         self._until = min(max([event.until or rounds for event in events], default=0), rounds)
         self._rounds = rounds
         self._played = _HURRIED if hurried else _REHEARSED
         self._hurried, self._lead_in = hurried, _SHORT_LEAD_IN if hurried else _LEAD_IN
+        # A copy that is not shown all rounds may raise where no real one would.
+        self.skips_rounds = hurried or self._until > _REHEARSED
+        self.has_failed = False  # one has, so no trial tells anything
         self._forgiven: dict[Lie, bool] = {}
         self._reached: dict[Lie, float] = {}
         self._dragged: dict[Lie, float] = {}
@@ -113,10 +121,11 @@ class Trials:
 
     def _trial(self, attack: Attack, lie: Lie, start: int, followed: bool = False) -> "_Trial":
         """A new detector that has heard the truth up to this round."""
+        self._on_trial()
         judge, lead_in = attack.new_policy(), start - self._lead_in
         if not judge.site.neighbors or type(judge).judge is Policy.judge:
-            return _Trial(None, lie, start)
-        trial = _Trial(_Link(attack, judge, followed), lie, start)
+            return _Trial(self, None, lie, start)
+        trial = _Trial(self, _Link(attack, judge, followed), lie, start)
         for round in [*range(min(lead_in, self._played)), *range(lead_in, start)]:
             trial.round = round
             trial.objects(0.0)
@@ -127,8 +136,8 @@ class Trials:
 class _Trial:
     """One lie, told to any detector that there is. False readings do not creep in, but jump."""
 
-    def __init__(self, link: "_Link | None", lie: Lie, start: int) -> None:
-        self.link, self._lie, self._start = link, lie, start
+    def __init__(self, trials: Trials, link: "_Link | None", lie: Lie, start: int) -> None:
+        self._trials, self.link, self._lie, self._start = trials, link, lie, start
         self.round, self.size = start, 1.0
         self.retreats: list[int] = []  # the rounds in which it has shrunk
 
@@ -144,7 +153,13 @@ class _Trial:
         estimates, readings, lie = part * self.size, self.size if part else 0.0, self._lie
         told = estimates * lie[0], estimates * lie[1], readings * lie[2], readings * lie[3]
         self.round += 1
-        return self.link is not None and self.link.objects(self.round - 1, told)
+        try:
+            return self.link is not None and self.link.objects(self.round - 1, told)
+        except Exception:
+            if not self._trials.skips_rounds:
+                raise
+            self.link, self._trials.has_failed = None, True
+            return False
 
 
 @final
@@ -173,11 +188,14 @@ class _Link:
         for other in own.neighbors[1:]:
             truth = _at_rest(sender, self._theirs, round, believed)
             truth.sender = other.index
-            truth.est_voltage, truth.est_share = believed
+            truth.est_voltage, truth.est_share = _as_held_by(other.index, believed)
+            truth.voltage, truth.share = _as_held_by(other.index, (truth.voltage, truth.share))
             for name in sender.fields():
                 truth[name] = message[name]
             other.note_previous(other.adopt(truth, own.round, True))
         liar.note_doubt(judge.judge(own, liar), own.round)
+        for neighbor in own.neighbors:
+            neighbor.review(own.round, False)
         judge.prepare(own, mine)
         self._scores.clear()
         return liar.doubt is not None
@@ -186,6 +204,11 @@ class _Link:
 def _noise(draw: int) -> float:
     """With a deviation of 1, and the same in each trial."""
     return sqrt(2.0) * sin(float(draw * draw))
+
+
+def _as_held_by(index: int, pair: Pair) -> Pair:
+    """No two nodes agree to the last digit, so a detector may divide by their spread."""
+    return pair[0] + _APART * index, pair[1] + _APART * index
 
 
 def _at_rest(policy: Policy, own: Own, round: int, estimates: Pair) -> Message:
@@ -211,5 +234,7 @@ def _at_rest(policy: Policy, own: Own, round: int, estimates: Pair) -> Message:
     m.share = share
     m.input_share = m.aim_share = m.low_share = m.high_share = _SHARE
     m.reference = m.setpoint_before = m.setpoint_after = setpoint
+    for index in site.neighbors:
+        m.quote(index, 1, *_as_held_by(index, estimates))
     m.name_fields(policy.fields())
     return m

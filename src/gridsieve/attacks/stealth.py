@@ -151,6 +151,9 @@ class Stealth(Byzantine):
         self.share = truth.share
         self.learn_errors()
         self.size = self._trials.scout(self, self.lie)
+        if self._can_try and self._trials.has_failed:
+            self._can_try = False
+            self.find_limits()
 
     def learn_errors(self) -> None:
         """By how much Ohm's law misses on each line: its far end will see the same miss."""

@@ -23,9 +23,7 @@ def inject(folder: Path, event: str) -> Answer:
     words = f"Event {injected.number} starts in round {made.at}: {made.do} {', '.join(made.named)}"
     if made.until is not None:
         words += f", until {made.until}"
-    if injected.silent:
-        hosts = ", ".join(map(str, injected.silent))
-        words += f"\nIt may begin late, or never, on the hosts that did not answer: {hosts}"
+    words += injected.caveat()
     told = {"event": injected.number, "id": str(injected.id), "at": made.at, "nodes": made.named}
     return Answer(told | {"silent_hosts": injected.silent}, words)
 

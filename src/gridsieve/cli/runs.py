@@ -130,7 +130,8 @@ def run(
         overrides["disk_budget_gb"] = disk_budget
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options, may_wait=True)
-    fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
+    with deadline(timeout):  # a pipe waits for its reader
+        fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
     if watch and machines and machines.is_guest:
         terminal.note("Only host 0 serves the page of --watch.")
         watch = False

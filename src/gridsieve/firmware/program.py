@@ -10,7 +10,7 @@ import signal
 import subprocess
 import time
 import weakref
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -22,6 +22,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.plugins.identity import Builds
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
@@ -65,12 +66,13 @@ def of_node(scenario: Scenario, node: str) -> Program | None:
 
 
 def start(
-    scenario: Scenario, site: Site, policy: Policy, pipes: "Pipes | None"
+    scenario: Scenario, site: Site, policy: Policy, pipes: "Pipes | None", builds: Builds | None
 ) -> "ProgramProcess | None":
     """This node's program, ready for its first round, if it has one."""
-    program = of_node(scenario, site.name)
-    has_law = isinstance(policy, Screened)
-    process = ProgramProcess(pipes or Pipes(program), site, has_law) if program else None
+    if (program := of_node(scenario, site.name)) is None:
+        return None
+    with builds.starting(program.command) if builds else nullcontext():
+        process = ProgramProcess(pipes or Pipes(program), site, isinstance(policy, Screened))
     if pipes:
         pipes.kept = process
     return process

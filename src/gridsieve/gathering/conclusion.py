@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -31,6 +31,7 @@ from gridsieve.records.info import PublicKeys, RunInfo, saved_info
 from gridsieve.records.observations import Offered, OrderPosted
 from gridsieve.records.segment import KeySpan, Segment, Start, from_spans, to_spans
 from gridsieve.scenario.model import Scenario
+from gridsieve.system.caching import cached_property
 
 _FRAMES_AT_ONCE = 16
 

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,6 +25,7 @@ from gridsieve.runfolder.published import Published
 from gridsieve.runfolder.series import Gaps, Span
 from gridsieve.scenario import event_numbers, split
 from gridsieve.scenario.model import Scenario
+from gridsieve.system.caching import cached_property
 from gridsieve.system.rounds import NEVER
 
 

@@ -20,7 +20,7 @@ from gridsieve.gathering.course import Course
 from gridsieve.judge.tables import as_numpy
 from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest, names, results, series
-from gridsieve.runfolder.tables import reader, require_room
+from gridsieve.runfolder.tables import groups_with_room, reader
 from gridsieve.system import folders
 
 _UNREADABLE = OSError, ValueError, pa.ArrowException
@@ -120,9 +120,10 @@ def _holdings(
                 counts[table, island] += _rows_outside(file, thinned.get(island, []))
     for path in {folder / "verdicts.parquet"} - ignored:
         with suppress(*_UNREADABLE), reader(path) as file:
-            require_room(path)
-            rows = file.read(["verdict", "observer", "subject"]).to_pydict().values()
-            counts.update(row for row in zip(*rows, strict=True) if row[0] == "hijacked")
+            for group in groups_with_room(path):
+                rows = file.read_row_group(group, ["verdict", "observer", "subject"]).to_pydict()
+                marks = zip(*rows.values(), strict=True)
+                counts.update(row for row in marks if row[0] == "hijacked")
     return counts
 
 

@@ -7,7 +7,6 @@ is ready when the run ends.
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
 from pathlib import Path
 
 from msgspec import Struct
@@ -30,6 +29,7 @@ from gridsieve.records.orders import Injected
 from gridsieve.records.segment import KeySpan, Start
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import workers as pools
+from gridsieve.system.caching import cached_property
 from gridsieve.system.rounds import NEVER
 
 STRIDE_ROUNDS = 400  # fewer cost more: see journal/from-a-log-to-the-verdict.md

@@ -155,5 +155,6 @@ def _adds_nothing(one: Segment, later: Segment) -> bool:
         one == Segment(one.key, **newest)
         and all(getattr(later, name) or not value for name, value in newest.items())
         and one.rounds <= later.rounds
+        and one.cpu_seconds <= later.cpu_seconds
         and not later.failures
     )

@@ -23,6 +23,7 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
     """How far any of these starts had got when the wall clock had this round due.
 
     The end that was confirmed counts as reached, though a host may have been held up on its way.
+    A host that has rejoined only since then had got nowhere, and its own end confirms nothing.
     """
 
     def position(end: Segment) -> int:
@@ -33,9 +34,11 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
         clock = Cell([], paces=[ON_TIME, *(pace for one in own for pace in one.paces)])
         return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)))
 
+    begun = [end for end in ends if not end.key.incarnation or end.key.incarnation < position(end)]
+    confirmed = max((end.stop_end for end in begun), default=0)
+    then = {end.key: position(end) for end in begun}
     ran = (end for end in ends if end.rounds > end.key.incarnation)
-    confirmed = max(end.stop_end for end in ends)
-    return max((min(end.rounds, max(position(end), confirmed)) for end in ran), default=0)
+    return max((min(end.rounds, max(then.get(end.key, 0), confirmed)) for end in ran), default=0)
 
 
 def stop_of(

@@ -239,8 +239,14 @@ def _cause(pauses: list[_Pause], missing: Spans) -> str | None:
 
 
 def _missed_some_of(before: Incarnation, seen: ByKind, store: int) -> bool:
-    """Whether a store came back without its host's last life, or a write that was synced."""
+    """Whether a store came back without its host's last life, or a write that was synced.
+
+    If that life wrote nothing, its last write is the one that it found.
+    """
     synced = np.frombuffer(before.written, DATES).tolist()[store : store + 1]
+    if not any(synced):
+        found = (one for one in before.observations if isinstance(one, Resumed))
+        synced = [date for one in found for date in one.dates[store : store + 1]]
     return any(
         one.round < before.first_round or any(map(lt, one.dates[store:], synced))
         for one in seen[Resumed]

@@ -35,7 +35,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
     buses = {"bus": {name: at for at, name in enumerate(setting.grid.names[graph.size :])}}
     points = {"bus": {name: at for at, name in enumerate(setting.grid.names)}}
     pairs = {"observer": graph.index, "subject": graph.index}
-    needs_ages = len(case.run.hosts) > 1 or case.settings.rig or case.island.plant
+    needs_ages = case.live or len(case.run.hosts) > 1 or case.settings.rig or case.island.plant
     return {
         "rounds": (_ROUND_COLUMNS + (("sample_age",) if needs_ages else ()), nodes | statuses),
         "plant": (PLANT_COLUMNS, nodes),

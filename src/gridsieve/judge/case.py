@@ -4,7 +4,6 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property
 from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -22,6 +21,7 @@ from gridsieve.legacy.folders import Unrecorded, is_format_1, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario.model import Event, Island, Scenario
+from gridsieve.system.caching import cached_property
 
 _KIND_KEYS = {"hijack": "attack", "sensor": "fault", "disk": "fault", "crash": "disk"}
 _EVENT_COLUMNS = ("event", "round", "until", "do", "node", "kind", "first_lie")
@@ -233,7 +233,7 @@ def split(
     known = len(damage)
     path, hits = folder / "events.parquet", []
     with tables.reading(path, folder, damage):
-        hits = case_hits(tables.records(path, _EVENT_COLUMNS, damage), scenario)
+        hits = case_hits(tables.records(path, _EVENT_COLUMNS, damage, scenario.events), scenario)
     if len(damage) > known:
         return []
     own_hits, own_faults = _by_island(hits), _by_island(faults)

@@ -4,7 +4,6 @@ Each mask has a row for each of the rounds that were asked about.
 """
 
 from collections.abc import Callable
-from functools import cached_property
 from typing import NamedTuple, get_args
 
 import numpy as np
@@ -14,6 +13,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
 from gridsieve.judge.verdict import Cause
+from gridsieve.system.caching import cached_property
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 _FULL = 0.95  # of the limit on shares

@@ -3,13 +3,13 @@
 A slow disk makes a fault of every sync. So these are arrays, and cut no stretches of the timeline.
 """
 
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from gridsieve.judge.stretches import Stretches
 from gridsieve.judge.terms import SLOWEST_SYNC, Array
+from gridsieve.system.caching import cached_property
 
 DELAY = np.dtype([("start", "i4"), ("until", "i4"), ("node", "i4"), ("rounds", "f8")])
 

@@ -3,7 +3,6 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +28,7 @@ from gridsieve.legacy.faults import NO_CORE
 from gridsieve.records.faults import AFRESH, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
+from gridsieve.system.caching import cached_property
 
 _SLOW_DISK_MS = 500.0
 

@@ -49,8 +49,8 @@ _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _ABSENT = "the rows of {} are still in their hosts' logs. `gridsieve gather` adds them"
 _CONTESTED = (
     "the last records of {} are not here, and another host may have given a verdict with them. "
-    "Once they answer, or if they are lost for good, `gridsieve gather --hosts` on this folder "
-    "gives the verdict"
+    "Once they answer, or if they are lost for good, `gridsieve gather --hosts LIST` on this "
+    "folder gives the verdict. LIST is that of the run"
 )
 _GAP = "missing rows or an error"
 _RIG = (

@@ -2,13 +2,13 @@
 
 from array import array
 from collections.abc import Iterator, Mapping
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 from msgspec import inspect
 
 from gridsieve.judge.ledger import KEPT
-from gridsieve.judge.verdict import PROMISES, Expectation, GateResult, Verdict
+from gridsieve.judge.verdict import PROMISES, Cause, Expectation, GateResult, Verdict
 from gridsieve.scenario.model import Expect, Scenario
 from gridsieve.scenario.place import Place
 
@@ -120,6 +120,9 @@ def _bounds(
     expect: Expect, scenario: Scenario, verdict: Verdict, partial: bool
 ) -> Iterator[Expectation]:
     summary = msgspec.to_builtins(verdict)
+    if verdict.harm.unsafe_rounds is not None:  # else nothing was counted
+        causes = dict.fromkeys(["none", *get_args(Cause)], 0)
+        summary["unsafe_incidents"] = causes | verdict.unsafe_incidents
     zeros = {island.name: dict.fromkeys(island.points, 0) for island in scenario.islands}
     for island in summary["islands"]:
         if energy := island["energy"]:  # summary.json leaves out its zeros

@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +27,7 @@ from gridsieve.judge.terms import (
 from gridsieve.judge.verdict import Fate, Liar
 from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
+from gridsieve.system.caching import cached_property
 
 _PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
 _CHANCES = 3  # a hijack that had this many chances to lie, and never did, did not happen

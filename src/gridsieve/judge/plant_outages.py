@@ -81,4 +81,5 @@ def _of_a_host(setting: Setting, liars: Iterable[Liar]) -> list[str]:
             return [f"{words}, so event {number} ({event.do}) did not test it"]
     for due in _first_changes(setting, range(lost, case.rounds)):
         return [f"{words}, so a profile's row for round {due} did not test it"]
-    return [f"{words}, so most of its run is untested"] * (case.rounds - lost > max(lost, QUIET))
+    ran = lost - sum(map(len, outages[:-1]))
+    return [f"{words}, so most of its run is untested"] * (case.rounds - ran > max(ran, QUIET))

@@ -18,12 +18,15 @@ import pyarrow.parquet as pq
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.runfolder.manifest import table_files
-from gridsieve.runfolder.tables import SMALL, reader, require_room
+from gridsieve.runfolder.tables import SMALL, groups_with_room, reader, require_room
+from gridsieve.scenario.limits import NAME_BYTES
+from gridsieve.scenario.model import Event
 from gridsieve.scenario.parquet import CELL_BYTES, coded_sizes
 from gridsieve.system.unpacking import Allowance
 
 Rows = dict[str, Array]
 UNKNOWN = -1  # the code of a word that the reader was not given
+_HIT_BYTES = 3 * NAME_BYTES  # its island, its bus, and the rest of its row
 
 
 class Group(NamedTuple):
@@ -58,10 +61,11 @@ def whole(value: Any) -> int | None:
 
 
 def records(
-    table: Path, columns: Sequence[str], problems: list[Damage]
+    table: Path, columns: Sequence[str], problems: list[Damage], events: Iterable[Event] = ()
 ) -> Iterator[tuple[Any, ...]]:
-    """The rows of a small table."""
-    allowance, paths = Allowance(table), []
+    """The rows of a small table. It has room for one more for each node of these events."""
+    allowance = Allowance(table, sum(len(event.named) for event in events) * _HIT_BYTES)
+    paths = []
     for path in table_files(table):
         with reading(path, table.parent, problems):
             require_room(path, allowance=allowance)
@@ -81,14 +85,12 @@ def numbers(table: Path, column: str) -> Array:
 def locate(table: Path, key: str, problems: list[Damage] | None = None) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it."""
     found: dict[str, list[Group]] = defaultdict(list)
-    allowance = Allowance(table)
     for path in table_files(table):
         with reading(path, table.parent, problems), _coded(path, [key], [key]) as file:
-            if table.stem in SMALL:
-                require_room(path, allowance=allowance)
             size, columns = path.stat().st_size, range(file.metadata.num_columns)
             place = {name: at for at, name in enumerate(file.schema.names)}["round"]
-            for number in range(file.num_row_groups):
+            groups = groups_with_room(path) if table.stem in SMALL else range(file.num_row_groups)
+            for number in groups:
                 rounds: Any = file.metadata.row_group(number).column(place).statistics
                 span = (rounds.min, rounds.max) if rounds and rounds.has_min_max else (0, NEVER)
                 Allowance(path).spend(size, coded_sizes(file, [number], columns))

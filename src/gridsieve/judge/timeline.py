@@ -4,8 +4,6 @@ Each attribute is an array with a row for each stretch, and a column for each no
 It follows from the events and measured faults alone, never from what a controller recorded.
 """
 
-from functools import cached_property
-
 import numpy as np
 
 from gridsieve.judge.case import Case
@@ -21,6 +19,7 @@ from gridsieve.judge.terms import (
     UNLUCKY,
     Array,
 )
+from gridsieve.system.caching import cached_property
 
 _KILL_LAG = 2  # a real process may still send in the round that it is killed in
 _EPSILON = 1e-9

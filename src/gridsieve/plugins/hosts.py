@@ -18,7 +18,7 @@ from typing import TypeVar
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import imports, probes
 from gridsieve.plugins.identity import Stamps
-from gridsieve.plugins.loading import KEPT, START_S, files, load, specs
+from gridsieve.plugins.loading import KEPT, START_S, files, load, note_logs, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import kernel, processes, threads, workers
@@ -42,6 +42,7 @@ class _Kept(threading.local):
 _kept = _Kept()
 RESTART_CHECKS: list[Callable[[], None]] = []  # each raises if what a restart has read has changed
 _reached: dict[Path, dict[str, Path]] = {}  # as each file's last try-out found it
+_empties: dict[str, bool] = {}  # likewise, whether it keeps a log in mode "w"
 os.register_at_fork(after_in_child=lambda: vars(_kept).clear())
 
 
@@ -55,30 +56,47 @@ def needs_fresh(scenario: Scenario) -> bool:
     return bool(files(scenario)) and not needs_fork(scenario) and not processes.is_claimed()
 
 
-def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> None:
+def needs_one_load(scenario: Scenario) -> bool:
+    """Whether a second load would empty and overwrite the log of the first."""
+    return any(map(_empties.get, files(scenario)))
+
+
+def try_out(scenario: Scenario, check: Callable[[Scenario], object], is_first: bool = True) -> None:
     """Call `check`, which loads the scenario's plug-ins, where that cannot harm the caller.
 
     Each file is first run alone. One that ends its process is refused. So are two that mean
-    different modules by one name, since a process has only one.
+    different modules by one name, since a process has only one. A module that a trial
+    generates is output only if a second one generates it again.
     """
     named = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
     untried = [] if _Process.has_loaded else [file for file in named if file in files(scenario)]
     meant: dict[str, Path] = {}
-    keeps, began = _Process.is_host, time.time()
+    keeps, began, made = _Process.is_host, time.time(), set[str]()
+    for spec in filter(classes.is_spec, specs(scenario)):
+        note_logs(spec)
     for file in untried:
         with Helper(probes.be_silent, fresh=needs_fresh(scenario)) as helper:
             try:
+                inherited = helper.call(probes.emptied)
                 draws = helper.call(probes.first_draws, named[file], timeout_s=START_S)
+                _empties[file] = bool(helper.call(probes.emptied) - inherited)
                 keeps = keeps and draws is not None and probes.are_seeded(named[file], draws)
                 found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
                 _refuse_namesakes(named[file], found, meant)
-                _reached[Path(file)] = helper.call(probes.modules_in, named[file], found, began)
+                for name, path in helper.call(probes.modules_in, named[file], found).items():
+                    if probes.is_generated(path, began):
+                        made.add(name)
+                    else:
+                        found[name] = path
+                _reached[Path(file)] = found
                 if file == untried[-1]:
                     helper.call(check, scenario, timeout_s=START_S)
             except Ended as ended:
                 words = f"plug-in {named[file]} {ended.how} while it was being loaded"
                 raise SimulatorError(words) from None
-    if keeps or not untried:
+    if made and is_first:
+        try_out(scenario, check, False)
+    elif keeps or not untried:
         check(scenario)
         _Process.has_loaded = keeps
 

@@ -5,7 +5,7 @@ import os
 import re
 import stat
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from glob import glob
 from pathlib import Path
 
@@ -75,7 +75,8 @@ def named_paths(scenario: Scenario) -> dict[str, list[str]]:
     found = {word: [word] for word in program_paths(scenario)}
     if folders := places(scenario):
         for word in _option_words(scenario):
-            found[word] = [os.path.join(folder, word) for folder in folders]
+            path = os.path.expanduser(word) if word.startswith("~/") else word
+            found[word] = [os.path.join(folder, path) for folder in folders]
     return found
 
 
@@ -85,16 +86,33 @@ class Stamps:
     def __init__(self, paths: Iterable[str]) -> None:
         self._stamps = {path: (_versions([path]), file_digests([path])) for path in paths}
 
-    @classmethod
-    def of_programs(cls, scenario: Scenario) -> "Stamps":
-        """Any other file in a command may be its output."""
-        scripts = filter(_CODE.search, program_paths(scenario))
-        return cls({*(program.command[0] for program in scenario.programs), *scripts})
-
     def require(self) -> None:
         for path, (version, digest) in self._stamps.items():
             if _versions([path]) != version and file_digests([path]) != digest:
                 raise SimulatorError(f"{os.path.realpath(path)} has changed since the run began")
+
+
+class Builds:
+    """The programs' code as the run began. Any other file in a command may be its output."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        words = _command_paths(scenario)
+        programs = (program.command[0] for program in scenario.programs)
+        self._named = Stamps({*programs, *filter(_CODE.search, words)})
+        self._modules = {word: {one: Stamps([one]) for one in _modules_of(word)} for word in words}
+
+    @contextmanager
+    def starting(self, command: Iterable[str]) -> Iterator[None]:
+        """A module that is written while its script starts is that script's output."""
+        self._named.require()
+        modules = (one for word in command for one in self._modules.get(word, {}).items())
+        before = [(path, _versions([path]), stamp) for path, stamp in modules]
+        try:
+            yield
+        finally:
+            for path, version, stamp in before:
+                if _versions([path]) == version:
+                    stamp.require()
 
 
 def program_digests(scenario: Scenario) -> dict[str, str]:
@@ -104,12 +122,18 @@ def program_digests(scenario: Scenario) -> dict[str, str]:
 
 def program_paths(scenario: Scenario) -> list[str]:
     """With the modules that a Python script imports from beside itself."""
-    words = {word for program in scenario.programs for word in program.command}
-    paths = set(filter(os.path.isabs, words))
-    for script in [Path(one) for one in paths if one.endswith(".py") and os.path.isfile(one)]:
-        modules = imports.local_imports(script, str(script.parent)).values()
-        paths |= {str(one) for one in modules if one.is_relative_to(script.parent)}
-    return sorted(paths)
+    return sorted({one for word in _command_paths(scenario) for one in (word, *_modules_of(word))})
+
+
+def _command_paths(scenario: Scenario) -> set[str]:
+    return {word for one in scenario.programs for word in one.command if os.path.isabs(word)}
+
+
+def _modules_of(word: str) -> list[str]:
+    if not (word.endswith(".py") and os.path.isfile(word)):
+        return []
+    modules = imports.local_imports(Path(word), folder := os.path.dirname(word)).values()
+    return [str(one) for one in modules if one.is_relative_to(folder)]
 
 
 def named_data(scenario: Scenario) -> list[str]:

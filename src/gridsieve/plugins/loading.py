@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, TypeVar
 
 from gridsieve.control.baselines import Average, Threshold, Trim
@@ -125,6 +125,17 @@ def _run(path: Path) -> dict[str, Any]:
     children.LOGS.update(_buffered() - before)
     children.flush_output()  # or each fork would repeat it
     return vars(module)
+
+
+def note_logs(spec: str) -> None:
+    """Have forks flush the plain files that a class, its methods' closures or its module hold."""
+    bases = _given(spec).__mro__
+    homes = [*bases, *filter(None, (sys.modules.get(base.__module__) for base in bases))]
+    held = [one for home in homes for one in list(vars(home).values())]
+    cells = [cell for one in held if type(one) is FunctionType for cell in one.__closure__ or ()]
+    for one in held + gc.get_referents(*cells):
+        if type(one.buffer if type(one) is io.TextIOWrapper else one) is io.BufferedWriter:
+            children.LOGS.add(one)
 
 
 def _buffered() -> set[io.IOBase]:

@@ -40,6 +40,12 @@ def locked() -> set[int]:
     return {one for one, info in infos.items() if re.search(r"lock:.* WRITE ", info)}
 
 
+def emptied() -> set[int]:
+    """The descriptors of files in mode "w", in which two loads would overwrite each other."""
+    modes = kernel.open_files().items()
+    return {one for one, mode in modes if mode & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY}
+
+
 def loads_again(spec: str) -> bool:
     with Helper(be_silent) as helper, suppress(InputError, Ended):
         helper.call(survives_a_fork, spec)
@@ -85,20 +91,18 @@ def first_draws(spec: str) -> list[object] | None:
     inherited = kernel.open_descriptors()
     if not survives_a_fork(spec) or locked() - inherited:
         return None
-    modes = (flags for one, flags in kernel.open_files().items() if one not in inherited)
-    if any(mode & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY for mode in modes):
+    if emptied() - inherited:
         return []  # each load would empty that log, which matters more than its draws
     makers: list[Any] = [one for one in _globals(spec) if type(one).__name__ in _GENERATORS]
     return None if calls else [one.random() for one in makers if "random" in type(one).__module__]
 
 
-def modules_in(spec: str, stated: dict[str, Path], began: float) -> dict[str, Path]:
-    """Those and the local modules that a loaded file has got otherwise, and has not just made."""
+def modules_in(spec: str, stated: dict[str, Path]) -> dict[str, Path]:
+    """The local modules that a loaded file has got besides those."""
     modules = [vars(one) for one in _globals(spec) if type(one) is ModuleType]
     found = {one["__name__"]: one.get("__file__") for one in modules}
     local = (name for name in found if name not in stated and imports.is_local(name, found[name]))
-    paths = {name: Path(str(found[name])).absolute() for name in local}
-    return stated | {at: one for at, one in paths.items() if not is_generated(one, began)}
+    return {name: Path(str(found[name])).absolute() for name in local}
 
 
 def _globals(spec: str) -> list[object]:

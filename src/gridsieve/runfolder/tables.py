@@ -1,6 +1,6 @@
 """The small tables, which all islands share: verdicts, lies, events, links and faults."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
 from itertools import accumulate
@@ -107,6 +107,15 @@ def require_room(
         groups = range(file.num_row_groups) if groups is None else groups
         sizes = parquet.sizes(file, groups, range(file.metadata.num_columns))
         (allowance or Allowance(path)).spend(path.stat().st_size, sizes)
+
+
+def groups_with_room(path: Path) -> Iterator[int]:
+    """The same for each row group in turn, as its number is taken."""
+    with reader(path) as file:
+        size, columns = path.stat().st_size, range(file.metadata.num_columns)
+        for group in range(file.num_row_groups):
+            Allowance(path).spend(size, parquet.sizes(file, [group], columns))
+            yield group
 
 
 def reader(path: Path, **options: Any) -> pq.ParquetFile:

@@ -13,13 +13,13 @@ import subprocess
 import sys
 import time
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from io import IOBase
 from multiprocessing.connection import Connection, wait
 from multiprocessing.context import ForkProcess
-from typing import Self, TypeVar
+from typing import Self, TextIO, TypeVar
 from weakref import WeakSet
 
 from gridsieve.errors import InputError, SimulatorError
@@ -244,10 +244,17 @@ def forking() -> Iterator[None]:
 
 def flush_output() -> None:
     """Write out what Python and native code have printed, also to `LOGS`."""
-    for stream in (sys.stdout, sys.stderr, *LOGS):
+    _flush([sys.stdout, sys.stderr, *LOGS])
+    ctypes.CDLL(None).fflush(None)
+
+
+def _flush(streams: Iterable[IOBase | TextIO]) -> None:
+    for stream in list(streams):
         with suppress(OSError, ValueError, AttributeError):
             stream.flush()
-    ctypes.CDLL(None).fflush(None)
+
+
+os.register_at_fork(before=partial(_flush, LOGS))  # another thread may have written since
 
 
 def ending(status: int | None) -> str:

@@ -11,10 +11,10 @@ _PIECE_BYTES = 2**24
 
 
 class Allowance:
-    """For all that is in memory together. It grows with the packed bytes, so any run fits."""
+    """For all that is in memory together. It grows with the packed bytes."""
 
-    def __init__(self, what: object) -> None:
-        self._what, self._left = what, _FREE_BYTES
+    def __init__(self, what: object, expected_bytes: int = 0) -> None:
+        self._what, self._left = what, _FREE_BYTES + expected_bytes
 
     def spend(self, packed_bytes: int, unpacked_bytes: Iterable[int]) -> None:
         self._left += _TIMES * packed_bytes

@@ -247,7 +247,8 @@ class Archive:
         what = {number: describe(event) for number, event in enumerate(self.scenario.events)}
         hits: dict[str, list[ArchivedHit]] = defaultdict(list)
         with tables.reading(path, self.folder, self._problems):
-            for node, number, *rest in tables.records(path, _HIT_COLUMNS, self._problems):
+            rows = tables.records(path, _HIT_COLUMNS, self._problems, self.scenario.events)
+            for node, number, *rest in rows:
                 fields = number, *rest, what.get(number, "an unknown event")
                 named = dict(zip(ArchivedHit.__struct_fields__, fields, strict=True))
                 hits[node].append(msgspec.convert(named, ArchivedHit))

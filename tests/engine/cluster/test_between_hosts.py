@@ -103,7 +103,8 @@ class Chatty(Screened):
         return super().steer(own, message)
 """
 PIPING_SSH = """
-import subprocess, sys
+import subprocess, sys, time
+time.sleep(4)  # as on a busy machine
 subprocess.run(sys.argv[-1], shell=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
 """
 FAR_AWAY = """
@@ -426,7 +427,7 @@ def test_a_plug_in_may_print_after_host_0_has_died(start, write, tmp_path):
     write("open_ended = true\n" + scenario(ENDLESS))
     (tmp_path / "chatty.py").write_text(CHATTY)
     (tmp_path / "ssh.py").write_text(PIPING_SSH)
-    hosts = ["--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--wait", 3, "--spread"]
+    hosts = ["--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--wait", 20, "--spread"]
     options = ["--ssh", f"{sys.executable} -P ssh.py", "--policy", "chatty.py:Chatty", *PACE]
     run = start("out", *hosts, *options)
     run.reach(20)
@@ -553,3 +554,16 @@ def test_a_launcher_does_not_grow_with_the_failures_of_another_host(three, part)
     wait_for(lambda: (sizes() - before < 6).all(), 20)
     # A backup's and a few for other work, which is still fewer than one for each failure.
     wait_for(lambda: all(max(pools(one).values()) <= CONNECTIONS + 5 for one in launchers), 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its neighbors talk through it")
+def test_a_host_that_loses_its_address_does_not_end_the_others_run(part, write, mishaps):
+    """Nothing else ends this run, and the address stays away, so a datagram is sure to fail."""
+    write(OPEN_ENDED)
+    hosts = [part(index, 3, env=mishaps.env() if index == 1 else None) for index in range(3)]
+    hosts[0].reach(20)
+    mishaps.no_address.touch()
+    wait_for(lambda: hosts[1].process.poll() is not None)
+    assert "error: cannot send to" not in hosts[1].text
+    operator.stop(hosts[0].out)
+    hosts[0].ends_soundly()

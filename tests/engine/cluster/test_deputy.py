@@ -43,7 +43,7 @@ def test_if_nothing_broke_it_names_the_command_that_gives_host_0_up(part, write,
     lose(hosts := [part(index, 3, *WAIT, *options) for index in range(3)], 0)
     hosts[1].ends(3)
     hosts[2].ends(0)
-    assert "lost for good, `gridsieve gather --hosts`" in hosts[1].text
+    assert "lost for good, `gridsieve gather --hosts LIST`" in hosts[1].text
     gatherers = [part(index, 3, *WAIT, *options, verb=["gather"]) for index in (1, 2)]
     for host in gatherers:
         host.ends(0)

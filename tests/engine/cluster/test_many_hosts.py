@@ -207,7 +207,8 @@ def test_a_host_that_never_comes_back_is_lost_and_leaves_its_hijack_untested(par
     assert [host["lost"] for host in first.manifest["hosts"]] == [False, True, False][:count]
     (lost,) = first.faults("lost", node="isle-0/1")
     assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
-    (reason,) = first.summary["inconclusive"]
+    assert first.manifest["contested"] == (count == 2)
+    (reason,) = (first.settled() if count == 2 else first).summary["inconclusive"]
     assert reason.startswith("event 0 (hijack of isle-0/1) never") and not first.rows("events")
     assert "host 1 (127.0.0.2)" in first.text
 

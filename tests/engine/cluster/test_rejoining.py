@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 from contextlib import suppress
+from subprocess import TimeoutExpired
 
 import psutil
 import pytest
@@ -14,6 +15,7 @@ from processes import alive
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import commands
 from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import operator
 from gridsieve.records import log, store
 from gridsieve.runner import recording
@@ -455,6 +457,44 @@ def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
     old.says("another host 1 has taken over")
     old.ends(3)
     run_on_and_stop(clock, spare, clock)
+
+
+# The host that has the mishaps sends nothing over TCP either while they cut it off.
+CUT_OFF_ALONE = """
+import os
+from gridsieve.engine.cluster.channel import Channel
+async def or_lose(self, message, send=Channel.send):
+    if os.path.exists(os.environ.get("CUT", "")):
+        raise ConnectionError("cut off")
+    await send(self, message)
+Channel.send = or_lose
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stop names no start")
+def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, mishaps):
+    write(OPEN_ENDED)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + CUT_OFF_ALONE)
+    options, env = ("--hosts", "alder,birch", "--port", free_port()), {"PYTHONPATH": str(tmp_path)}
+
+    def part(name, index, birch, **more):
+        (tmp_path / "draft.json").write_text(json.dumps({"alder": NAMES[0], "birch": birch}))
+        (tmp_path / "draft.json").replace(tmp_path / "names.json")
+        return start(name, *options, "--host-index", index, env=env | more)
+
+    first, old = part("host0", 0, NAMES[1]), part("host1", 1, NAMES[1], **mishaps.env())
+    old.says("started")
+    mishaps.cut.touch()
+    part("spare", 1, NAMES[2]).says("started")
+    first.kill()
+    (first := part("host0", 0, NAMES[2])).says("started")
+    mishaps.bad_disk.touch()
+    wait_for(lambda: (saved := PartFile(old.out / "host-1").saved) and saved.stop)
+    mishaps.cut.unlink()
+    with suppress(TimeoutExpired):
+        first.process.wait(60)
+        assert "Input/output error" in first.text
+        pytest.fail("the run has ended")
 
 
 NO_WAY = """

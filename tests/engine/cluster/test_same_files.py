@@ -1,5 +1,6 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
+import math
 import os
 import sqlite3
 from contextlib import closing
@@ -10,6 +11,7 @@ from live_rigs import ENDLESS, scenario, wait_for
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
 from gridsieve.plugins import opens
+from gridsieve.plugins.data import Reads
 from gridsieve.plugins.identity import Writes, named_files, noted_outputs, output_noter
 
 pytestmark = pytest.mark.serial
@@ -115,7 +117,7 @@ def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
     first.ends(0, 1)
 
 
-def in_two_homes(part, tmp_path, theirs, policy):
+def in_two_homes(part, tmp_path, theirs, policy, *more):
     hosts = []
     for index, gains in enumerate(["1", theirs]):
         (model := tmp_path / f"home-{index}" / "model").mkdir(parents=True)
@@ -125,7 +127,7 @@ def in_two_homes(part, tmp_path, theirs, policy):
         (model.parent / "mine.py").write_text(
             "import os; os.chdir(os.path.dirname(__file__))" + policy
         )
-        hosts.append(part(index, 2, *FOLDER, "--policy", f"{model.parent}/mine.py:Mine"))
+        hosts.append(part(index, 2, *FOLDER, "--policy", f"{model.parent}/mine.py:Mine", *more))
     return hosts
 
 
@@ -224,6 +226,19 @@ def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening
     first.ends(0, 1)
 
 
+@LATE
+@pytest.mark.parametrize(
+    ("option", "mode"), [("model/gains", "a"), ("model", "a+")], ids=["named", "in a folder"]
+)
+def test_nor_do_the_hosts_different_logs_of_an_earlier_run_bar_the_start(
+    part, write, tmp_path, option, mode
+):
+    write(scenario(40))
+    policy = IMPORTER.format("", f"self.log = open('model/gains', '{mode}')")
+    options = "--set", f'control.options={{log="{option}"}}'
+    assert in_two_homes(part, tmp_path, "2", policy, *options)[1].process.wait(120) == 0
+
+
 @pytest.mark.parametrize(("mode", "is_output"), [("r", False), ("r+", False), ("a", True)])
 def test_an_unchanged_file_that_is_open_for_reading_is_data(tmp_path, monkeypatch, mode, is_output):
     monkeypatch.chdir(tmp_path)
@@ -233,6 +248,26 @@ def test_an_unchanged_file_that_is_open_for_reading_is_data(tmp_path, monkeypatc
     writes = Writes(scenarios.loads(scenario(20) + control))
     with table.open(mode):
         assert writes.found([os.getpid()]) == ({"table.db"} if is_output else set())
+
+
+def test_an_option_may_name_a_file_in_the_home_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "mine.py").touch()
+    (tmp_path / "gains").write_text("1")
+    control = '[control]\npolicy = "mine.py:Mine"\noptions = {a = "~/gains", b = "gains"}'
+    found = named_files(scenarios.loads(scenario(20) + control))
+    assert found.get("~/gains") == found["gains"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path is in no named folder")
+def test_a_link_in_a_named_folder_is_data_even_if_it_is_resolved_first(tmp_path):
+    (tmp_path / "model").mkdir()
+    (tmp_path / "blob").write_text("1")
+    (link := tmp_path / "model" / "gains").symlink_to(tmp_path / "blob")
+    reads = Reads(tmp_path / "notes", math.inf)
+    reads.in_folders({str(link.parent): "model"})(str(link.resolve()), False)
+    assert reads.digests()
 
 
 def test_an_edit_that_is_still_in_sqlites_log_counts(tmp_path, monkeypatch):

@@ -40,6 +40,7 @@ class Mishaps:
         self.cut, self.lossy, self.slow_way, self.slow_disk, self.bad_disk = self._flags.values()
         self.firewall = self._flags["FIREWALL"] = folder / "FIREWALL"
         self.one_port = self._flags["ONE_PORT"] = folder / "ONE_PORT"
+        self.no_address = self._flags["NO_ADDRESS"] = folder / "NO_ADDRESS"
 
     def env(self) -> dict:
         return {name: str(path) for name, path in self._flags.items()} | {

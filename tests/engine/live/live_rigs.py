@@ -128,6 +128,20 @@ class Command:
     def ends(self, *statuses: int) -> None:
         assert self.process.wait(120) in statuses, self.text
 
+    def ends_contested(self) -> None:
+        """With 3, for the one reason that the missing hosts may have given a verdict too."""
+        self.ends(3)
+        (reason,) = self.summary["inconclusive"]
+        assert "another host may have given a verdict" in reason
+        assert (self.out / "manifest.sha256").exists()
+
+    def settled(self) -> "Command":
+        """Gather once this has ended, as a user does who knows the missing hosts to be lost."""
+        self.ends(0, 1, 3)
+        gathering = Command(self.out.parent, self.out.name, verb=["gather"])
+        gathering.ends(0, 1, 3)
+        return gathering
+
     def ends_soundly(self) -> None:
         """With 3 if a host was lost so early that an island is untested, and else with 0.
 

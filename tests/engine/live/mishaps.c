@@ -4,6 +4,7 @@
  *   LOSSY      two in five of those are lost
  *   SLOW_WAY   each takes one of the milliseconds that the file lists, in turn
  *   ONE_PORT   those two happen only at the port that the file holds
+ *   NO_ADDRESS no datagram can be sent at all
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
  *   BAD_DISK   a sync of a log fails
  */
@@ -90,6 +91,10 @@ static void release(void) {
 }
 
 int sendmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags) {
+    if (on("NO_ADDRESS")) {
+        errno = ENETUNREACH;
+        return -1;
+    }
     release();
     if (lost(descriptor, messages->msg_hdr.msg_name)) return 1;
     if (hold(descriptor, &messages->msg_hdr)) return 1;

@@ -213,3 +213,20 @@ def test_a_lagging_host_that_restarts_after_a_stop_runs_until_its_event_has_begu
     for command in first, part(1, 2):
         command.ends(0)
     assert at in first.rounds_of("isle-1/1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each stops the whole cell")
+def test_the_stalls_of_a_cells_hosts_do_not_add_up(part, write):
+    write(scenario(ENDLESS, islands=2))
+    hosts = [part(index, 2, "--spread") for index in range(2)]
+    logs = Logs(hosts[0])
+    wait_for(lambda: logs[0] > 20)
+    plants = [host.others()[0] for host in hosts]
+    for plant in plants:
+        plant.suspend()
+        time.sleep(1)
+        plant.resume()
+    operator.stop(hosts[0].out)
+    hosts[0].ends(0)
+    if hosts[0].summary["late_ms"]["max"] > 1500:
+        pytest.fail("each host stalled for 1 s, and their time fell further behind")

@@ -35,11 +35,12 @@ def dispatcher(folder, host, hosts=2, model=MODEL, **options):
     return own
 
 
-def attach_workers(own):
+def attach_workers(own, first=0):
     """Returns their clock."""
     shared = clock.SharedClock(descriptor := memory_file("clock", clock.SIZE), True)
     os.close(descriptor)
     shared.set(own.timetable.epoch, 3600.0)
+    shared.set_first(first)
     shared.set_end(MODEL.rounds)
     own.attach(Running(Mock(), Mock(clock=shared), Mock()))
     return shared
@@ -219,6 +220,33 @@ def test_a_mate_runs_to_the_confirmed_end_unless_it_is_far_behind(tmp_path, roun
     own = dispatcher(tmp_path, 1, spread=True)
     own.hear(Stop(5051, "asked", host=0, confirmed=1250))
     assert own.end(round) == end
+
+
+@pytest.mark.parametrize("before", [True, False], ids=["before its start", "after"])
+@pytest.mark.parametrize(
+    ("first", "confirmed", "end"),
+    [(5020, 4900, 5020), (5020, 5025, 5025), (5020, 5040, 5040), (4990, 4900, 5051)],
+)
+def test_a_host_that_has_not_begun_runs_no_round_after_the_confirmed_end(
+    tmp_path, before, first, confirmed, end
+):
+    own, stop = (
+        dispatcher(tmp_path, 0, spread=True),
+        Stop(5051, "asked", host=1, confirmed=confirmed),
+    )
+    if before:
+        own.hear(stop)
+    shared = attach_workers(own, first)
+    own.hear(stop)
+    assert shared.end == end
+
+
+@pytest.mark.parametrize("slowdown", [1, None])
+@pytest.mark.parametrize(("heard", "due"), [(5000, 5051), (7000, 7050)])
+def test_a_stop_is_due_after_every_round_that_was_heard_of(tmp_path, slowdown, heard, due):
+    attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
+    own.heard_round = heard
+    assert (own.stop("asked"), own.book.stop.round) == (5051, due)
 
 
 def test_an_open_ended_run_names_no_last_round(tmp_path):

@@ -268,3 +268,86 @@ def test_host_0_tells_the_isolations_of_a_host_that_ended_without_a_backup(part,
     first.ends(0)
     assert (tmp_path / "feed.jsonl").read_text().count('"isolation"') == len(first.isolations()) > 0
     assert_told(first, tmp_path / "feed.jsonl", brief_cut(60))
+
+
+# Its clock lacks 5 s, as after a suspend.
+OVERSLEPT = """
+from gridsieve.engine.live.startup import Startup
+def warm_up(*given, warm_up=Startup._warm_up):
+    slowdown, epoch = warm_up(*given)
+    return slowdown, epoch + 5
+Startup._warm_up = warm_up
+"""
+
+
+@pytest.mark.serial
+def test_a_stop_on_a_host_0_whose_clock_is_behind_takes_back_no_round(part, write, tmp_path):
+    write(scenario(ENDLESS, islands=2))
+    (tmp_path / "sitecustomize.py").write_text(OVERSLEPT)
+    first = part(0, 2, "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
+    part(1, 2, "--slowdown", 1)
+    first.says("started")
+
+    def has_heard():
+        outlines = (one.outline() for one in log.index([first.out]).values())
+        return any(heard.peer and heard.round > 300 for one in outlines for heard in one.heard)
+
+    wait_for(has_heard)
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert first.manifest["rounds_run"] >= 300
+
+
+# The hosts are cut off from their first round, until host 0 has given its first verdict.
+COMES_LATE = """
+import time
+from gridsieve.engine.cluster.peer import Cluster
+from gridsieve.engine.live.supervision import Supervision
+from gridsieve.records import log
+def watch(*given, watch=Supervision._watch):
+    open("cut", "w").close()
+    watch(*given)
+def collect(self, logs, collect=Cluster.collect):
+    if self._part.host == 0:
+        os.unlink("cut")
+        for _ in range(300):
+            found = log.index([self._part.folder])
+            if any(key.host and found[key].outline().end for key in found):
+                break
+            time.sleep(0.1)
+    collect(self, logs)
+Supervision._watch, Cluster.collect = watch, collect
+"""
+DIES_AT_ITS_START = """
+import os
+from gridsieve.engine.live.supervision import Supervision
+Supervision._watch = lambda *_: os.killpg(0, 9)
+"""
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first verdict tells")
+def test_host_0_tells_the_isolations_of_a_log_that_came_after_its_first_verdict(
+    part, write, tmp_path
+):
+    write(scenario(100, hijack(30, "isle-1/0"), islands=2))
+    (tmp_path / "sitecustomize.py").write_text(CUT_OFF + COMES_LATE)
+    env = {"PYTHONPATH": str(tmp_path)}
+    first = part(0, 2, "--feed", "feed.jsonl", "--wait", 9, env=env)
+    part(1, 2, env=env)
+    first.ends(0, 3)
+    assert "as other logs have come" in first.text and first.isolations()
+    assert (tmp_path / "feed.jsonl").read_text().count('"isolation"') == len(first.isolations())
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the plant's host tells it")
+def test_a_planned_fault_is_told_although_the_host_of_its_plant_is_gone(part, write, tmp_path):
+    crash = {"at": 30, "do": "crash", "nodes": ["isle-1/0"]}
+    write(scenario(100, crash, islands=2))
+    (tmp_path / "sitecustomize.py").write_text(DIES_AT_ITS_START)
+    first = part(0, 2, "--spread", "--feed", "feed.jsonl", "--wait", 9)
+    part(1, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
+    first.ends(0, 3)
+    assert [row["node"] for row in first.rows("events")] == crash["nodes"]
+    assert '"kind":"crash"' in (tmp_path / "feed.jsonl").read_text()

@@ -167,6 +167,17 @@ def test_two_faults_that_look_alike_are_both_fed_and_a_rejoin_repeats_neither(tm
     assert len(lines(tmp_path / "feed", "fault")) == 2
 
 
+def test_a_mark_that_is_told_late_does_not_replace_a_newer_one_in_the_metrics():
+    link = {"type": "mark", "island": "isle", "observer": "isle/0", "subject": "isle/1"}
+    with closing(Metrics("127.0.0.1", 0)) as metrics:
+        run = SimpleNamespace(says=str, text=f"http://127.0.0.1:{metrics.port}/metrics")
+        metrics.expect(["isle"], 1)
+        for round, mark in (90, "suspect"), (90, "hijacked"), (40, "stale"):
+            metrics.add(link | {"round": round, "mark": mark})
+        marks = "suspect", "hijacked", "stale"
+        assert [metric(run, "marks", island="isle", mark=one) for one in marks] == [0, 1, 0]
+
+
 def test_each_counter_is_served_as_0_before_its_first_increase():
     with closing(Metrics("127.0.0.1", 0)) as metrics:
         metrics.expect(["isle"], 1)

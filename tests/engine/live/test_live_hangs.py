@@ -120,4 +120,6 @@ def test_a_run_is_held_unless_a_policy_hung_as_its_node_was_lost(part, write, tm
     write(scenario(280, islands=2))
     code = policy(tmp_path / "mine.py", B, 245, f"{KILLS[lost]}; {rest}")
     first, _ = (part(index, 2, "--wait", 9, *code) for index in range(2))
-    first.ends(0 if rest == "pass" else 3)
+    if (lost, rest) == ("host", "pass"):
+        first.ends_contested()
+    (first.settled() if lost == "host" else first).ends(0 if rest == "pass" else 3)

@@ -317,6 +317,23 @@ def test_without_their_plant_no_controller_reads_a_message_of_a_later_round(cell
     assert cell.has_ended() and cell.early == []
 
 
+@pytest.mark.parametrize("ahead", [0, 1])
+def test_as_a_cut_heals_no_controller_reads_a_message_of_a_later_round(cell, ahead):
+    """Two neighbors stall just before it heals. The one whose host got further goes on first."""
+    cell.delay = min(cell.delay, 0.2)
+    cell.run(20)
+    cell.cuts = {way for host in cell.hosts for way in ((1, host), (host, 1)) if host != 1}
+    cell.run(PATIENCE + 40)
+    cell.stalls[cell.hosts[1 - ahead].turns[0]] = cell.wall + 10
+    cell.run(1)
+    cell.stalls[cell.hosts[ahead].turns[0]] = cell.wall + 7
+    cell.run(2)
+    cell.cuts = set()
+    cell.run(4 * ROUNDS)
+    assert cell.has_ended() and cell.early == [] and not any(map(cell.skipped, cell.hosts))
+    assert max(rounds_of(cell.seen(1)[MissedBeats])) < ROUNDS - 20
+
+
 def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead(cell):
     draw, away = cell.draw, defaultdict(set)
     hosts = [*cell.hosts]

@@ -291,6 +291,25 @@ def test_a_store_is_old_if_it_missed_the_end_of_the_life_before(start, dates, di
     assert details == [f"disk={disk}" for disk in disks.split()]
 
 
+@pytest.mark.parametrize(
+    ("written", "dates", "disks"),
+    [
+        ([], [7, 9], "keep keep"),
+        ([], [0, 8], "old old"),
+        ([0, 12], [7, 12], "keep keep"),
+        ([0, 12], [0, 9], "old old"),
+        ([3, 0], [3, 9], "keep keep"),  # a crash event has put an older store in its place
+    ],
+)
+def test_or_what_that_life_found_if_it_wrote_nothing(written, dates, disks):
+    written = struct.pack(f"<{len(written)}Q", *written)
+    idle = life(1, Resumed(0, [7, 9]), first=300, rounds=550, written=written)
+    back = life(1, DiskFound(0, "keep"), Resumed(300, dates), first=600)
+    found = derive(life(1, rounds=250), idle, back)
+    details = [one.detail for one in found.faults if one.until == 600]
+    assert details == [f"disk={disk}" for disk in disks.split()]
+
+
 def test_a_disk_that_last_ran_in_a_start_with_no_log_is_not_known_to_be_kept():
     seen = DiskFound(0, "keep"), Resumed(400, [8, 9])
     earlier = life(1, rounds=250, written=struct.pack("<2Q", 7, 9))

@@ -245,6 +245,33 @@ def test_a_policy_that_sleeps_cannot_hide_a_wrong_grid_behind_its_socket(start, 
     assert run.manifest["full_sockets"] and run.summary["promises"]["agreement"] == "broken"
 
 
+SLEEPS_THROUGH_A_LIE = """
+import os, psutil, socket, time
+from gridsieve.control.screened import Screened
+class Mine(Screened):
+    def steer(self, own, message):
+        if self.site.index == 0 and own.round >= 43:
+            open("sent", "w").close()
+        if self.site.index == 1 and own.round >= 36 and not os.path.exists("sent"):
+            (port,) = psutil.Process().net_connections("udp")
+            with socket.socket(type=socket.SOCK_DGRAM) as other:  # as many neighbors would
+                for size in [60_000] * 50 + [1] * 100:
+                    other.sendto(bytes(size), port.laddr)
+            for _ in range(200):
+                time.sleep(0.005 * (not os.path.exists("sent")))
+        return super().steer(own, message)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall leaves the same records")
+def test_a_policy_that_sleeps_cannot_hide_a_lie_behind_its_socket(start, write, tmp_path):
+    (tmp_path / "mine.py").write_text(SLEEPS_THROUGH_A_LIE)
+    write(scenario(70, hijack(41, "isle-0/0") | {"until": 42}))
+    run = start("out", "--slowdown", 5, "--policy", "mine.py:Mine")
+    run.process.wait(120)
+    assert run.summary["promises"]["caught"] == "broken"
+
+
 def test_a_crash_lasts_through_the_round_whose_messages_the_restart_drops(start, write):
     """Rounds are so long that it is ready in the round in which it was started."""
     write(scenario(24, CRASH | {"at": 4, "until": 12}, hijack(12, "isle-0/0") | {"until": 13}))
@@ -321,6 +348,24 @@ def test_but_not_until_a_slow_policy_is_ready(start, write, tmp_path, pace, late
     run.ends(3)
     assert run.rows("events", event=0)[0]["until"] < 100
     assert f"too slow to start after a crash: {A}" in " ".join(run.summary["notes"])
+
+
+WRONG_FOR_A_WHILE = """
+    def report(self, message):
+        voltage, share = super().report(message)
+        return voltage, share + 0.007 * (message.sender == 1 and 244 <= message.round < 247)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start counts with the crash")
+def test_a_start_of_7_rounds_gains_a_policy_no_time_to_agree(start, write, tmp_path):
+    write(scenario(260, CRASH | {"at": 30, "until": 40}))
+    options = policy(tmp_path, "time.sleep(0.14)")
+    with (tmp_path / "mine.py").open("a") as file:
+        file.write(WRONG_FOR_A_WHILE)
+    run = start("out", *FIXED, *options)
+    run.process.wait(120)
+    assert run.summary["promises"]["agreement"] == "broken"
 
 
 def greets_late():
@@ -484,13 +529,24 @@ def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):
     assert "Traceback" not in capfd.readouterr().err
 
 
+BURNS_IN_EACH_ROUND = """
+import time
+from gridsieve.control.screened import Screened
+class Mine(Screened):
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        end = time.thread_time() + 0.0009
+        while time.thread_time() < end: pass
+"""
+
+
 def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
     """Each needs under half of the one core. What both burn takes a slowdown of 1.44 by itself."""
     write(scenario(40, islands=2).replace("round_ms = 20", "round_ms = 10"))
-    burn = "end = time.thread_time() + 0.0003\n        while time.thread_time() < end: pass"
+    (tmp_path / "mine.py").write_text(BURNS_IN_EACH_ROUND)
     hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread", "--slowdown", 1
     pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
-    run = start("out", *hosts, *policy(tmp_path, round=burn), preexec_fn=pin)
+    run = start("out", *hosts, "--policy", "mine.py:Mine", preexec_fn=pin)
     run.ends(0, 3)  # other programs may crowd that core
     assert float(run.text.partition("it needs --slowdown ")[2].split()[0]) > 1.44
 
@@ -503,3 +559,25 @@ def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):
     waits = []
     launcher.run(scenarios.loads(scenario(150)), tmp_path, slowdown=1, progress=Stalled())
     assert waits
+
+
+# The interpreter has put the default handlers back by the time that it clears its modules.
+AT_THE_VERY_END = """
+import os, signal, sys
+class Last:
+    def __del__(self, kill=os.kill, words=(os.getpid(), signal.SIGINT)):
+        kill(*words)
+last = "run" in sys.orig_argv and Last()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no handler is left by then")
+def test_ctrl_c_after_the_verdict_leaves_its_status(start, write, tmp_path):
+    write(scenario(40))
+    (tmp_path / "sitecustomize.py").write_text(AT_THE_VERY_END)
+    heeded = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)
+    run = start("out", env={"PYTHONPATH": str(tmp_path)}, preexec_fn=heeded)
+    run.ends(0, -signal.SIGINT)
+    assert run.summary["status"] == "held"
+    if run.process.returncode:
+        pytest.fail("it died of the signal")

@@ -92,8 +92,9 @@ threading.Thread.join, orders.append = join, append
 """
 
 
-def logged(run):
-    return max((one.outline().rounds for one in log.index([run.out]).values()), default=0)
+def logged(run, host=None):
+    own = (one for key, one in log.index([run.out]).items() if host in (None, key.host))
+    return max((one.outline().rounds for one in own), default=0)
 
 
 @pytest.fixture
@@ -283,3 +284,22 @@ def test_an_event_whose_sync_outlasts_the_run_is_in_no_verdict(start, write, pat
     run.ends(0)
     assert scenarios.read_resolved(run.out / "scenario.toml").events == []
     assert "injected event" not in run.text
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may have been obeyed")
+def test_the_feed_lacks_an_event_that_another_host_had_too_late(part, write, patched, tmp_path):
+    write(scenario(ENDLESS, islands=2))
+    first, second = part(0, 2, "--feed", "feed.jsonl"), part(1, 2, env=patched(HELD_SYNC))
+    for host in first, second:
+        host.says("started")
+    with pytest.raises(InputError, match="may still happen"):
+        operator.inject(first.out, {"do": "trip", "nodes": [A, "isle-1/1"], "for": 2})
+    (held,) = wait_for(lambda: list(tmp_path.glob("*.held")))
+    wait_for(lambda: all(logged(first, host) > int(held.stem) for host in range(2)))
+    held.rmdir()
+    operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.01})
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert not first.rows("events", do="trip")
+    if "trip" in (tmp_path / "feed.jsonl").read_text():
+        pytest.fail("the feed tells of it")

@@ -225,7 +225,7 @@ from gridsieve.engine.live.supervision import Supervision
 look, steps = Supervision._look, []
 def freezing(self, running):
     look(self, running)
-    if not os.path.exists("frozen") and running.group.slowest()[0] > 10:
+    if not os.path.exists("frozen") and running.group.slowest() > 10:
         open("frozen", "w").close()
         family = psutil.Process().children(recursive=True)
         for one in family:

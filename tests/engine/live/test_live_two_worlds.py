@@ -118,7 +118,9 @@ def test_a_run_is_held_unless_a_promise_broke_as_its_host_failed(part, write, tm
     write(scenario(280, islands=2))
     (tmp_path / "mine.py").write_text(LAST_MOMENTS.format(breaks))
     first, _ = (part(at, 2, "--wait", 9, "--policy", "mine.py:Doomed") for at in range(2))
-    first.ends(*(1, 3) if breaks else (0,))
+    if not breaks:
+        first.ends_contested()
+    first.settled().ends(*(1, 3) if breaks else (0,))
 
 
 @pytest.mark.parametrize(("has_met", "restarts"), [(False, 0), (False, 1), (True, 0)])

@@ -6,11 +6,14 @@ import signal
 import subprocess
 import time
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
-from live_rigs import hijack, scenario
+from live_rigs import ENDLESS, hijack, scenario, wait_for
 
+from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.lag import LagWatch
 from gridsieve.engine.live.processes import clock, status
 from gridsieve.engine.live.processes.barrier import Barrier
@@ -19,6 +22,7 @@ from gridsieve.engine.live.processes.owntime import BUDGET_ROUNDS, Budget
 from gridsieve.engine.live.processes.stopwatch import Sleeper, Stopwatch
 from gridsieve.gathering import paces
 from gridsieve.judge import hosts
+from gridsieve.records import log
 from gridsieve.records.info import Cell, RunInfo
 from gridsieve.records.observations import Behind, ByKind, Overrun, SlowCode
 from gridsieve.system import kernel
@@ -454,3 +458,71 @@ def test_a_plant_that_stays_stopped_ends_the_run_and_is_named(start, write, tmp_
     run.others()[0].suspend()
     run.ends(3)
     assert "the plant of isle-0 stopped after" in run.text
+
+
+HANGS = """
+import time
+class Hangs(Batteries):
+    def step(self, inputs):
+        time.sleep(1000 * (inputs.round == 30 and self.setup.island.name == "isle-1"))
+        return super().step(inputs)
+"""
+
+
+@pytest.mark.serial
+def test_so_does_one_that_hangs_in_a_spread_cell(part, write, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(IMPATIENT)
+    example = Path(__file__).parents[3] / "examples" / "batteries.py"
+    (tmp_path / "mine.py").write_text(example.read_text() + HANGS)
+    write(scenario(100, islands=2) + 'plant = "mine.py:Hangs"')
+    first = part(0, 2, "--spread")
+    part(1, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
+    first.ends(3)
+    assert "mine.py:Hangs) stopped after" in first.text and "the plant of isle-1" in first.text
+
+
+@pytest.mark.parametrize(("stopped", "hung"), [(False, (99, "plant")), (True, (98, "monitor"))])
+def test_a_monitor_that_is_a_round_behind_is_named_only_if_it_is_stopped(stopped, hung):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as monitor:
+        if stopped:
+            monitor.send_signal(signal.SIGSTOP)
+            os.waitpid(monitor.pid, os.WUNTRACED)
+        pages = SimpleNamespace(column={status.DONE: [99, 99, 98], status.PID: [monitor.pid]}.get)
+        group = SimpleNamespace(pages=pages, _names=["node", "plant", "monitor"], _controllers=1)
+        try:
+            assert ProcessGroup.hung(group) == hung
+        finally:
+            monitor.kill()
+
+
+PEAK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing spreads the work")
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("strict", [False, pytest.param(True, marks=PEAK)])
+def test_work_that_all_nodes_do_in_one_round_costs_no_verdict(start, write, tmp_path, strict):
+    """As at the start or a reinstatement. Each takes under a round, and together they take 18."""
+    write(scenario(80, islands=6).replace("round_ms = 20", "round_ms = 80"))
+    code = policy(tmp_path, "burn(0.06 * (round == 40))")
+    start("out", *code, *["--slowdown", 1] * strict, preexec_fn=ONE_CORE).ends(0)
+
+
+@pytest.mark.serial
+def test_a_controller_that_is_killed_from_outside_keeps_the_cpu_time_that_it_used(
+    start, write, tmp_path
+):
+    write(scenario(ENDLESS))
+    run = start("out", *policy(tmp_path, "burn(0.005)"))
+    run.reach(1)
+
+    def newest():
+        entries = log.index([run.out])
+        return entries[max(entries)].outline()
+
+    wait_for(lambda: log.index([run.out]) and newest().cpu_seconds > 2)
+    for process in run.controllers().values():
+        process.kill()
+    later = newest().rounds + 150
+    wait_for(lambda: newest().rounds > later)
+    logged = [one.outline().cpu_seconds for one in log.index([run.out]).values()]
+    assert newest().cpu_seconds >= max(logged)

@@ -5,7 +5,9 @@ import pandas as pd
 import pytest
 
 import gridsieve
+from gridsieve.control.baselines import Average
 from gridsieve.control.cooperative import Cooperative
+from gridsieve.control.screened import Screened
 from gridsieve.runfolder import manifest
 from gridsieve.tools.export import export
 
@@ -15,6 +17,14 @@ class Tap(Cooperative):
         own.record("line", own.sample.lines[0])
         for neighbor in own.neighbors:
             if neighbor.message.round == own.round - 1:
+                own.record("est_share", neighbor.message.est_share, neighbor)
+
+
+class Plain(Average):
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        for neighbor in own.neighbors:
+            if neighbor.message.round == own.round - 1 and not neighbor.message.flags:
                 own.record("est_share", neighbor.message.est_share, neighbor)
 
 
@@ -44,6 +54,44 @@ def test_a_link_carried_what_its_receiver_got(tapped):
     assert len(rows.query("lying")) == len(rows.query("lying and node == 'ring/3'")) == 2 * 60
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rounds` has only what is reported")
+def test_so_it_did_while_its_sender_was_joining(tmp_path):
+    run = gridsieve.run(gridsieve.load("four-bus", policy=Plain, rounds=10), engine="virtual")
+    export(run.folder, tmp_path)
+    rows = pd.read_parquet(tmp_path / "carried.parquet").set_index(["round", "node", "to"])
+    got = run.frame("scores")
+    sent = rows.loc[list(zip(got["round"] - 1, got.subject, got.observer, strict=True))]
+    np.testing.assert_allclose(sent.est_share, got.value, atol=2e-6)
+
+
+TAP = {"at": 60, "do": "intercept", "links": [["ring/1", "ring/2"]], "share": 0.2}
+SCALE = TAP | {"shape": "scale", "share": 0.5}
+HIJACK = {"at": 50, "until": 100, "do": "hijack", "nodes": ["ring/1"]}
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [HIJACK | {"attack": "offset", "share": 0.1, "every": 2}, SCALE],
+        [HIJACK | {"attack": "drive", "options": {"setpoint": 1.01}}, TAP],
+        [SCALE, TAP],
+        [TAP, SCALE],
+        [SCALE | {"at": 61}, TAP],
+        [SCALE | {"period": 20}, TAP | {"period": 20, "until": 100}],
+        [SCALE | {"period": 10, "duty": 0.8}, TAP | {"period": 15}],
+    ],
+)
+def test_so_did_one_with_several_attacks(tmp_path, events):
+    scenario = gridsieve.load("four-bus", policy=Tap, rounds=120, overrides={"event": events})
+    run = gridsieve.run(scenario, engine="virtual", report=False)
+    export(run.folder, tmp_path)
+    rows = pd.read_parquet(tmp_path / "carried.parquet").query("node == 'ring/1' & to == 'ring/2'")
+    got = run.frame("scores").query("subject == 'ring/1' & observer == 'ring/2' & round > 30")
+    assert len(got) > 80
+    sent = rows.set_index("round").est_share[got["round"] - 1]
+    np.testing.assert_allclose(sent, got.value, atol=2e-6)
+
+
 def test_line_currents_and_setpoints_are_the_controllers(tapped):
     run, out = tapped
     rows = pd.read_parquet(out / "readings.parquet").query("node == 'ring/1' and to == 'ring/2'")
@@ -54,6 +102,56 @@ def test_line_currents_and_setpoints_are_the_controllers(tapped):
         run.frame("rounds"), on=["round", "node"]
     )
     assert len(both) == 4 * 120 and both.setpoint_x.equals(both.setpoint_y)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounded setpoints shift its charge")
+def test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv(tmp_path):
+    """The rounding decides, so that about one seed in eight loses a round."""
+    buses = [
+        {"name": "p", "rating_kw": 20, "max_kw": 10, "mppt": True},
+        {"name": "b", "rating_kw": 30, "load_kw": 15, "capacity_kwh": 0.005},
+        {"name": "c", "rating_kw": 30, "load_kw": 10},
+        {"name": "d", "rating_kw": 20, "load_kw": 8},
+    ]
+    lines = [{"from": a, "to": b, "ohm": 0.03} for a, b in ("pb", "bc", "cd")]
+    links = [list(pair) for pair in ("pb", "bc", "cd", "dp", "pc", "bd")]
+    island = {"name": "i", "dynamics": True, "buses": buses, "lines": lines, "links": links}
+    for seed in range(1, 151):
+        scenario = gridsieve.build({"rounds": 120, "island": [island]}, seed=seed)
+        out = tmp_path / str(seed)
+        export(gridsieve.run(scenario, engine="virtual", report=False).folder, out)
+        assert pd.read_parquet(out / "readings.parquet").current_pu.notna().all()
+
+
+class Hears(Screened):
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        for neighbor in own.neighbors:
+            if neighbor.message.round == own.round - 1:
+                own.record("share", neighbor.message.share, neighbor)
+
+
+BLIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks the line currents")
+
+
+@pytest.mark.parametrize(("dynamics", "seeds"), [(False, 2), pytest.param(True, 20, marks=BLIND)])
+def test_a_faulty_node_sent_the_reading_that_its_neighbor_got(tmp_path, dynamics, seeds):
+    sizes = {"a": (50, 20), "b": (25, 10), "c": (30, 10)}
+    buses = [{"name": name, "rating_kw": kw, "load_kw": load} for name, (kw, load) in sizes.items()]
+    links = [["a", "b"], ["b", "c"], ["c", "a"]]
+    lines = [{"from": a, "to": b, "ohm": 0.04} for a, b in links]
+    island = {"name": "i", "dynamics": dynamics, "buses": buses, "lines": lines, "links": links}
+    noise = {"do": "sensor", "nodes": ["i/b"], "sensor": "current", "fault": "noise", "size": 0.3}
+    events = [noise | {"at": 250}, {"at": 255, "do": "load", "nodes": ["i/a"], "scale": 2.0}]
+    tables = {"rounds": 300, "island": [island], "event": events}
+    for seed in range(1, seeds + 1):
+        scenario = gridsieve.build(tables, policy=Hears, seed=seed)
+        run = gridsieve.run(scenario, engine="virtual", report=False)
+        export(run.folder, out := tmp_path / str(seed))
+        rows = pd.read_parquet(out / "labelled.parquet").query("node == 'i/b'").set_index("round")
+        got = run.frame("scores").query("observer == 'i/a' and subject == 'i/b' and round > 250")
+        assert len(got) > 40
+        np.testing.assert_allclose(rows.sent_sensed_share[got["round"] - 1], got.value, atol=1e-3)
 
 
 def test_a_plant_that_does_not_repeat_its_readings_gives_no_line_currents(tmp_path):

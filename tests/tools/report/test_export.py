@@ -76,6 +76,15 @@ def test_features_are_what_was_sent(attacked, out):
         np.testing.assert_allclose(rows[rows.node == node].neighbors_est_share, median)
 
 
+def test_a_reported_estimate_is_null_by_the_status_alone_and_not_by_the_label(out):
+    rows = read(out / "labelled.csv")
+    silent = rows.status.isna() | rows.status.isin(["joining", "sensor_fault"])
+    assert {"normal", "sensor", "crash"} <= set(rows[silent].label)
+    assert {"normal", "hijack"} <= set(rows[~silent].label)
+    for column in ("reported_est_voltage", "reported_est_share"):
+        assert rows[column].isna().equals(silent)
+
+
 def test_a_liar_that_skips_rounds_and_overlapping_faults(tmp_path):
     faced = HIJACK | {"attack": "two_faced", "every": 4}
     pause = {"at": 80, "until": 90, "do": "pause", "nodes": [LIAR]}

@@ -202,3 +202,30 @@ def test_runs_that_end_within_start_up_are_not_compared_by_their_limits():
     found = gridsieve.compare(run, run, workers=1)
     assert [one.unsafe_s for one in found.runs] == [None, None]
     assert "Time outside the limits: not judged" in found.words[-2]
+
+
+LIE = {"at": 210, "do": "hijack", "nodes": ["isle/2"], "attack": "constant", "share": 0.0}
+SPELLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only dots are counted")
+
+
+@pytest.mark.parametrize(
+    "vary",
+    [
+        {"network.loss": [0.0, 0.5], "network": [{"spike_ms": 40}, {"spike_ms": 20}]},
+        pytest.param({"event.share": [0.1, 0.9], "event.0": [LIE]}, marks=SPELLED),
+    ],
+)
+def test_a_varied_table_wipes_no_key_that_is_varied_in_it(vary):
+    swept = [
+        sweep.run("small.toml", out, seeds=1, vary=order, overrides={"rounds": 220}, **QUICK).table
+        for out, order in (("one", vary), ("two", dict(reversed(vary.items()))))
+    ]
+    one, two = (sorted(table["checksum"].to_pylist()) for table in swept)
+    assert one == two and len(set(one)) > 1
+
+
+@pytest.mark.parametrize("value", [0.5, None])
+def test_nor_one_with_a_fixed_value(value):
+    vary, fixed = {"network": [{"spike_ms": 40}, {"spike_ms": 20}]}, {"network.loss": value}
+    with pytest.raises(gridsieve.InputError, match=r"network\.loss is also given a fixed value"):
+        sweep.run("small.toml", "o", seeds=1, vary=vary, overrides=fixed, **QUICK)

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from functools import partial
 from types import SimpleNamespace
 
 import psutil
@@ -156,6 +157,21 @@ def test_a_worker_finds_the_data_beside_a_plug_in_and_refuses_another_version(sh
     model.write_text("2")
     with pytest.raises(gridsieve.InputError, match=r"another version of .*model\.txt"):
         trial.attempt_elsewhere(job, shell.folder)
+
+
+def test_a_worker_tells_of_data_beside_a_plug_in_that_no_option_names(shell):
+    (model := shell.folder / "model.txt").write_text("1")
+    (shell.folder / "mine.py").write_text(
+        "from pathlib import Path\nfrom gridsieve.control.screened import Screened\n"
+        "class Mine(Screened):\n    MODEL = Path(__file__).with_name('model.txt').read_text()\n"
+    )
+    given = {"control.policy": f"{shell.folder}/mine.py:Mine"}
+    plan = partial(SweepPlan, shell.folder / "small.toml", 1, {}, given, print)
+    (scratch := shell.folder / ".worker").mkdir()
+    figures = trial.attempt_elsewhere((first := plan()).job(first.cells()[0]), scratch)
+    assert plan().changed_file([figures]) is None
+    model.write_text("2")
+    assert plan().changed_file([figures]) == str(model)
 
 
 def test_a_sweep_waits_for_workers_that_stand_in_a_queue(shell, cluster, monkeypatch):

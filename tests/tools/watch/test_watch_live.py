@@ -2,7 +2,7 @@
 
 import json
 import socket
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
@@ -89,6 +89,26 @@ def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(shell, br
         finally:
             process.terminate()  # a kill would leave the other hosts running
             process.wait(60)
+
+
+def test_an_injection_names_the_hosts_that_did_not_answer(shell, monkeypatch):
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "a secret for the tests alone")
+    hosts = "--hosts", ",".join(LOOPBACKS), "--port", free_port(), "--no-report"
+    words = "run", "fleet.toml", "--out", "r", "--open-ended", *hosts, "--host-index"
+    with watched(shell, "r", *hosts, "--host-index", 0) as (process, address), ExitStack() as exits:
+        guests = [exits.enter_context(shell.start(*words, index)) for index in (1, 2)]
+        for guest in guests:
+            exits.callback(guest.kill)
+        for one in process, *guests:
+            assert any("started" in line for line in one.stderr)
+        guests[0].kill()
+        guests[0].wait()
+        place = urlsplit(address)
+        with closing(HTTPConnection(place.netloc, timeout=30)) as connection:
+            token = {"Authorization": f"Bearer {place.fragment}"}
+            connection.request("POST", "/inject", HIJACK % "offset", token)
+            said = connection.getresponse().read().decode()
+    assert said.startswith("hijack in round") and said.endswith("that did not answer: 1")
 
 
 def isolations(run):

@@ -77,7 +77,7 @@ class Collector:
         return sorted(self._ended)
 
     def wins_vote(self, own: Server) -> bool:
-        """After ``await_ends``. Host 0 needs half of all hosts, and any other more than that."""
+        """After ``await_ends``. Host 0 wins no tie, as the other half may have replaced it."""
         here, votes = self._caller.hosts.here, set(own.left)
 
         async def ask(host: int) -> None:
@@ -85,10 +85,10 @@ class Collector:
             if await client.insist(lambda: client.ask(Claim(), Done), _twice_more()):
                 votes.add(host)
 
-        if not self._loop.run(own.votes_for(here)):
-            return False
+        if self._loop.run(own.votes_for(here)):
+            votes.add(here)
         self._with_each(self._ended, ask, Interrupts())
-        return 2 * (1 + len(votes)) + (here == 0) > 1 + len(self._others)
+        return 2 * len(votes) > 1 + len(self._others)
 
     def collect(self, interrupts: Interrupts, logs: bool = True) -> None:
         """Fetch the ``logs``, each as soon as its host has ended, and then release the hosts.

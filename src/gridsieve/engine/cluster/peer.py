@@ -132,10 +132,10 @@ class Cluster(Peers):
         turned_away = self._server.turned_away
         self._joining = Joining(self._outset(), roll_call, turned_away, time.monotonic())
         found = asking.find_run(self._loop, self._caller, self._joining, interrupts)
+        self._caller.mark = part.mark(found.nonce)
         if part.host and found.terms is not None:
             may_have_left = partial(parts.may_have_left, held, part.host, saved)
             self._start(self._server.take_back_vote(may_have_left), self._exits)
-        self._caller.mark = part.mark(found.nonce)
         copies.require_own(part.folder, self._caller.mark)
         self._terms, self._origin = found.terms, found.origin
         for folder in self._out.glob("host-*/"):  # this machine had another index in an earlier run
@@ -207,7 +207,7 @@ class Cluster(Peers):
             host, incarnation = (
                 group.pages.get(monitor, at) for at in (BACKUP, BACKUP_INCARNATION)
             )
-            heard = group.slowest()[0] > group.clock.first
+            heard = group.slowest() > group.clock.first
             return (int(host), int(incarnation)) if heard else (backups[0], 0)
 
         self._backup = Backup(self._caller, self._held, backups, target)

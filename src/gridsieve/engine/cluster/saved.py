@@ -191,13 +191,14 @@ def log_stores(
 
 
 def may_have_left(held: HostLog, host: int, saved: Saved | None) -> bool:
-    """Whether an earlier start of a host may have left, given what its disk had ``saved``.
+    """Whether an earlier start of a host may have left, or ended, and so given host 0 its vote.
 
-    An empty disk cannot rule that out. An old one is put right by the log that was fetched back.
+    An empty disk, with nothing ``saved``, cannot rule that out. An old one is put right by the log
+    that was fetched back.
     """
     lasts = {key.incarnation: key for key in of_rounds(held.of_host(host))}
     earlier = list(lasts.values())[:-1]
-    return saved is None or saved.left or any(_has_end(held, [key]) for key in earlier)
+    return not saved or saved.left or saved.ended or any(_has_end(held, [key]) for key in earlier)
 
 
 def _has_end(held: HostLog, keys: list[SegmentKey]) -> bool:

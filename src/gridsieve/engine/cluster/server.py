@@ -187,7 +187,8 @@ class Server:
             elif isinstance(request, Leave) and address == self._voters[hello.host]:
                 self.left.add(hello.host)
             elif isinstance(request, Status) and request.terms:
-                self.left.discard(hello.host)
+                if hello.mark.run:  # else it may be looking for the next run
+                    self.left.discard(hello.host)
                 self._voters[hello.host] = address
             self._is_dismissed |= isinstance(request, Farewell) and hello.host == 0
             del request  # it may be large, and the next may be long in coming

@@ -16,7 +16,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import cached_property
 from pathlib import Path
 from threading import Thread
 from typing import IO
@@ -31,6 +30,7 @@ from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import processes
+from gridsieve.system.caching import cached_property
 
 RETRY_S = 2.0
 _ENDING_S = 2.0

@@ -60,6 +60,7 @@ class Dispatcher:
         self.error: OSError | None = None  # after which no further event is obeyed
         self.stop_listeners: list[Callable[[bool], object]] = []  # each hears if it is from here
         self.timetable: Timetable | None = None  # once the time of round 0 is known
+        self.heard_round = 0  # the furthest that another cell is known to have been in
         self._host = host
         self._rounds, self._is_open_ended = scenario.rounds, scenario.open_ended
         self._last_starts = [0] * hosts  # of the known events in each host's cell
@@ -171,7 +172,10 @@ class Dispatcher:
             if self.book.stop is None:
                 return self._rounds
             timetable, end = self._time(), self._confirmed_end()
-            if not round + TIMELY_ROUNDS < end <= timetable.ahead(timetable.ahead(round)):
+            clock = self._running.group.clock if self._running else None
+            has_begun = clock is None or _next_round(clock) > clock.first
+            passed = round + TIMELY_ROUNDS if has_begun else 0.0
+            if not passed < end <= timetable.ahead(timetable.ahead(round)):
                 end = timetable.end(self.book.stop.round, round)
             if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
                 end = min(end, self._mates_end)
@@ -238,6 +242,7 @@ class Dispatcher:
             timetable = self._time()
             due = timetable.ahead(timetable.due())
             own = timetable.end(due, _now(self._running.group.clock)) if self._running else 0
+            due = max(due, timetable.ahead(self.heard_round))  # this clock may have been suspended
             book.add_stop(Stop(due, end, failure, failed_round, self._host, own))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)

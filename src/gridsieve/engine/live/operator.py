@@ -44,6 +44,11 @@ class Confirmed(msgspec.Struct):
     number: int  # its index in the scenario, unless an earlier event has yet to reach this host
     silent: list[int] = []  # hosts that are to carry it out, and did not answer
 
+    def caveat(self) -> str:
+        """The line that is to follow any confirmation. Empty if every host has answered."""
+        hosts = ", ".join(map(str, self.silent))
+        return hosts and f"\nIt may begin late, or never, on the hosts that did not answer: {hosts}"
+
 
 class _Order(msgspec.Struct, tag=True, kw_only=True):
     """The run sends an empty receipt, and only then looks whether the deadline has passed.

@@ -29,6 +29,7 @@ from gridsieve.records.observations import (
     Behind,
     Broken,
     Failed,
+    Heard,
     Isolated,
     Killed,
     Marked,
@@ -163,7 +164,7 @@ class Supervision:
         group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.front(), 0))))
         done, deadline = None, math.inf
         while self._end(group) is None and time.monotonic() < deadline:
-            if (slowest := group.slowest()[0]) != done:
+            if (slowest := group.slowest()) != done:
                 done, deadline = slowest, time.monotonic() + _ENDING_S
             time.sleep(_LOOK_S)
 
@@ -186,7 +187,7 @@ class Supervision:
         may_hang = any(island.plant for island in part.scenario.islands)
         while self.failure is None and self._end(group) is None:
             time.sleep(max(0.0, min(TICK_S, self._cut_due - time.monotonic())))
-            looked, now, (slowest, name) = now, time.monotonic(), group.slowest()
+            looked, now, slowest = now, time.monotonic(), group.slowest()
             due = done + 1 if may_hang else int(group.clock.end)
             self._dispatcher.end_with_mates(group.mates_end())
             self._lag.blame(laggard := group.laggard())
@@ -215,6 +216,7 @@ class Supervision:
             if failure := group.failure():
                 raise SimulatorError(failure)
             if overdue_s > min(part.wait_s, part.overdue_s):
+                done, name = group.hung()
                 raise SimulatorError(f"{name} stopped after {done} rounds")
             if self._interrupts.interrupted:
                 if part.alone or part.host != 0:
@@ -271,7 +273,7 @@ class Supervision:
         over_at = float(clock.end + 1) + TICK_S / clock.period
         if clock.first >= clock.end:  # it has rejoined too late, so no round moves its time on
             over_at = float(clock.end - 1)
-        if clock.position() < over_at or max(group.slowest()[0], clock.first) < clock.end:
+        if clock.position() < over_at or max(group.slowest(), clock.first) < clock.end:
             return None
         return "finished" if stop is None or clock.end == self._part.scenario.rounds else stop.end
 
@@ -300,6 +302,9 @@ class Supervision:
                 case Unfinished():  # else a host that failed would hide a hang for that much longer
                     recorder.add(seen)
                     self._cut_due = time.monotonic()
+                case Heard():
+                    recorder.add(seen)
+                    self._dispatcher.heard_round = max(self._dispatcher.heard_round, seen.round - 1)
                 case Thinned():
                     self._to_thin.append(seen)
                 case Note() | Broken() | Isolated():

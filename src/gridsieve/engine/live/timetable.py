@@ -6,11 +6,11 @@ as the round that the wall clock has due.
 
 import math
 import time
-from functools import cached_property
 
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.scenario.model import Event
+from gridsieve.system.caching import cached_property
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time

@@ -7,7 +7,7 @@ from gridsieve.commission import keying
 from gridsieve.control.wire.keys import Keys
 from gridsieve.engine.node.kit import Kit
 from gridsieve.engine.node.repeats import timetables
-from gridsieve.plugins.identity import Stamps
+from gridsieve.plugins.identity import Builds
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario import Scenario, split
 from gridsieve.scenario.model import Island
@@ -16,7 +16,7 @@ __all__ = ["add_public_keys", "kits", "split"]
 
 
 def kits(
-    part: Scenario, secret: bytes, numbers: list[int] | None = None, builds: Stamps | None = None
+    part: Scenario, secret: bytes, numbers: list[int] | None = None, builds: Builds | None = None
 ) -> list[Kit]:
     """A kit for each controller of one of the scenarios that ``split`` gives.
 

@@ -19,7 +19,7 @@ from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
-from gridsieve.plugins.identity import Stamps
+from gridsieve.plugins.identity import Builds
 from gridsieve.records import log
 from gridsieve.records.mark import Mark
 from gridsieve.runfolder import manifest
@@ -73,11 +73,12 @@ def run(
         foreign,
         build,
         tap,
-        Stamps.of_programs(scenario),
+        Builds(scenario),
         tuple((path, path.read_bytes()) for path in sources if path.is_file()),
     )
     tally = _Tally(job, progress or Silent())
-    count = min(workers or pools.cores(), len(job.parts))
+    most = 1 if plugins.needs_one_load(scenario) else len(job.parts)
+    count = min(workers or pools.cores(), most)
     with folders.running(out), _deferred_signals(tally.stop):
         tally.progress.started(tally.controllers, 1.0)
         if count > 1 or foreign:

@@ -14,7 +14,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.follower import Follower
-from gridsieve.plugins.identity import Stamps
+from gridsieve.plugins.identity import Builds
 from gridsieve.records import log, store
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Thinned
@@ -60,7 +60,7 @@ class Job:
     foreign: bool  # a plug-in or a program runs, and may hang or take its process down
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
-    builds: Stamps | None = None
+    builds: Builds | None = None
     texts: tuple[tuple[Path, bytes], ...] = ()  # of the plug-ins, as the run began
 
 

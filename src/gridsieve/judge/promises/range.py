@@ -58,6 +58,19 @@ def _sensed(chunk: Chunk, what: str) -> list[Array]:
     ]
 
 
+def _of_healthy(chunk: Chunk, sensed: Array) -> Array:
+    """By round, what healthy nodes sensed.
+
+    A sample that sound sensors took before a reinstatement counts once the healthy node has it.
+    """
+    own = np.where(chunk.healthy, sensed, np.nan)
+    if chunk.honest.all() or not chunk.sample_age.any():
+        return own
+    sound = chunk.setting.timeline.sensing[chunk.stretch]
+    earlier = chunk.sampled(np.where(sound & ~chunk.honest, sensed, np.nan))
+    return np.hstack([own, np.where(chunk.healthy & (chunk.sample_age <= TIMELY), earlier, np.nan)])
+
+
 def _inside(setting: Setting) -> Array:
     """By stretch: whether this promise's assumptions hold."""
     result: Array = ~setting.left["neighbors"] & ~setting.left["healthy_majority"]
@@ -157,9 +170,9 @@ class Range(Check):
         bound = chunk.healthy & chunk.active
         bound &= ~windows.lately(self.timeline.thinned[chunk.stretch], WINDOW)[:, None]
         settled = bound & ~self.timeline.mending[chunk.stretch]
-        voltages = np.where(chunk.healthy, chunk.sensed_voltage, np.nan)
-        shares = np.where(
-            chunk.healthy & self.setting.grid.is_converter, chunk.sensed_share, np.nan
+        voltages = _of_healthy(chunk, chunk.sensed_voltage)
+        shares = _of_healthy(
+            chunk, np.where(self.setting.grid.is_converter, chunk.sensed_share, np.nan)
         )
         if not np.isnan(chunk.asked_share).all():
             shares = np.hstack([shares, self._asked(chunk, settled)])

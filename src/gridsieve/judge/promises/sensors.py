@@ -1,7 +1,6 @@
 """The part of promise 6 that is about broken sensors: named in time, and not trusted again."""
 
 import math
-from functools import cached_property
 
 import numpy as np
 
@@ -24,6 +23,7 @@ from gridsieve.judge.terms import (
 from gridsieve.scenario import sheets
 from gridsieve.scenario.model import Event
 from gridsieve.scenario.schedule import CURRENT_LIMIT
+from gridsieve.system.caching import cached_property
 
 _PER_DROOP_ERROR = 3  # what the size for a current sensor grows by
 _UNLUCKY_MEAN = 6 / math.sqrt(PHYSICS)  # deviations; a mean is further off once in a billion
@@ -97,12 +97,15 @@ class BrokenSensors:
         """Where a mark was given for a fault that has shown ever since, whatever the link did.
 
         An older mark counts once all messages from before the fault showed are too old to use.
+        It shows only in rounds in which both nodes run and have samples.
         """
         graph, inside = self._setting.graph, self._setting.inside[chunk.stretch, None]
         afresh = chunk.fresh | self._setting.timeline.ordered[chunk.stretch]
         lasts = shows & inside & ~chunk.restarted[:, graph.subject]
         lasts &= (chunk.healthy & ~afresh)[:, graph.observer]
-        given = named & (~windows.previous(named, False) | (windows.streak(lasts) > TIMELY))
+        both_run = chunk.active[:, graph.observer] & chunk.active[:, graph.subject]
+        shown = chunk.accrued((sensor, "shown"), both_run, lasts)
+        given = named & (shown > np.where(windows.previous(named, False), TIMELY, 0))
         return chunk.accrued((sensor, "stands"), given, lasts) > 0
 
     def _faults(self, chunk: Chunk, hits: list[tuple[int, CaseHit]]) -> Array:

@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo, available_timezones
 T = TypeVar("T")
 
 COMMON_YEAR, LEAP_YEAR = 1900, 1912  # for times that have none; both begin on a Monday
+RECENT_YEARS = range(2000, 2028)  # in which each date falls on each weekday
 YEAR = re.compile("%[YyGcxFD]")
 _DAY = re.compile("%[dejUWVcxFD]")
 _MONTHS = {  # how each begins in the languages of western and northern Europe
@@ -25,7 +26,8 @@ _ZONE_NAME = re.compile(r"(?<![A-Z])[A-Z]{3,5}(?![A-Z])")
 _FRACTION = re.compile(r"^[\d-]{8,10}\D\d\d(:?\d\d)?[.,]")  # 08.15, which ISO takes for 08:09
 _SPAN = re.compile(r"(?P<date>.*?)(?P<start>{0}) ?[-\u2013] ?(?P<end>{0})".format(r"\d\d?(:\d\d)+"))
 _TWO_CLOCKS = re.compile(  # ISO needs no colon, as in 06-07. No span has seconds in its start alone
-    r"(?P<start>\d\d?(:\d\d)+|(?<=\d[ T_])\d+) ?[-\u2013] ?(?P<end>[\d:]+)$"
+    r"(?P<start>\d\d?(:\d\d)+([.,]\d+)?|(?<=\d[ T_])\d+(?!.*:))"
+    r" ?[-\u2013] ?(?P<end>\d{1,6}$|\d+:[\d:]+)"
 )
 _DAY_MINUTES = 1440
 _CLOCK = re.compile(
@@ -50,23 +52,30 @@ def may_be_spans(texts: Sequence[str]) -> bool:
         > 2
     ):
         return True  # whatever their form
-    pairs = [*filter(None, map(_TWO_CLOCKS.search, some))]
-    if len(ends := {pair["end"] for pair in pairs}) <= 2:  # as many as a zone has
+    found = filter(None, map(_TWO_CLOCKS.search, some))  # but 08:00 01-13 ends in a date
+    pairs = [pair for pair in found if not _CLOCK.search(pair.string, 0, pair.start())]
+    ends = {pair["end"] for pair in pairs}
+    if len(ends) == 2 and not starts(texts[:_SAMPLE]):  # as many as a zone has
         ends = {pair["end"] for pair in pairs if len(pair["start"]) <= len(pair["end"]) + 1}
+    ends = {end.replace(":", "").removesuffix("00") for end in ends}  # 05:00, 0500 and 05 are one
     return len(ends) > 1 and not any(_of_one_zone(one, some) for one in (None, *formats(some)))
 
 
 def _of_one_zone(format: str | None, texts: Sequence[str]) -> bool:
     """The very moment of a change of the clocks may have either offset."""
     moments = [one for text in texts if (one := parse(format, text)) and one.tzinfo]
+    yearless = format and _DAY.search(format) and not YEAR.search(format)
 
-    def fits(one: datetime, zone: ZoneInfo) -> bool:
+    def fits(one: datetime, zone: ZoneInfo, year: int | None) -> bool:
+        one = one.replace(year=year or one.year)
         near = one, one - timedelta.resolution
         return any(at.astimezone(zone).utcoffset() == one.utcoffset() for at in near)
 
     with suppress(OverflowError):
-        return bool(moments) and any(
-            all(fits(one, zone) for one in moments) for zone in map(ZoneInfo, available_timezones())
+        return len({one.utcoffset() for one in moments}) > 1 and any(
+            all(fits(one, zone, year) for one in moments)
+            for zone in map(ZoneInfo, available_timezones())
+            for year in (RECENT_YEARS if yearless else [None])
         )
     return False
 

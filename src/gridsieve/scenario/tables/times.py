@@ -33,7 +33,6 @@ _DAYLIGHT_SAVING = (  # a zone for each of the widely used rules
     *("Europe/Oslo", "Europe/London", "Europe/Helsinki"),
     *("America/New_York", "Australia/Sydney", "Pacific/Auckland"),
 )
-_RECENT_YEARS = range(2000, 2028)  # in which each date falls on each weekday
 _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
 _UNIX_S = (1e9, 1e11)  # 2001 to 5138
 
@@ -257,7 +256,7 @@ class Times:
         """Refuse times without a year, if in some year the clocks change among them."""
         moments = map(self._moment, dates.sample([self.texts[row] for row in rows]))
         spans = [one - datetime(one.year, 1, 1) for one in moments if one and not one.tzinfo]
-        for year in _RECENT_YEARS:
+        for year in dates.RECENT_YEARS:
             if len({(datetime(year, 1, 1, tzinfo=zone) + span).utcoffset() for span in spans}) > 1:
                 raise self.doubt(
                     f"on both sides of a change of the clocks in {zone}, which depends on the year;"

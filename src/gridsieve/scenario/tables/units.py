@@ -121,7 +121,8 @@ _PER = re.compile(rf"/(\d*) ?({_WORD})")
 _AMOUNT = re.compile(r"(?<![^\W_])[\d.,]*\d[ -]?$")
 # These are as often a part of a name, unless they stand alone in brackets or at the heading's end.
 _ONLY_ALONE = re.compile(
-    r"[ajv]|[km]a|k?(v|ah|pa|cal)|volt|w[ep]|hp|ps|tr|tons?|var|bar|amp|deg|°\w?|(m|ft)\d"
+    r"(?i:[ajv]|[km]a|k?(v|ah|pa|cal)|volt|w[ep]|hp|ps|tr|tons?|var|bar|amp|deg|°\w?|(m|ft)\d)"
+    r"|[TP]WH|pwh|DB[MW]|db[mw]"
 )
 _ONLY_LAST = re.compile(r"g?w|wh|g?va|pu|m|mi|[mg]j|watts?|joules?|volts|therms?")
 _QUALIFIER = "avg|average|mean|median|min|max|sum|total|net|peak|[ad]c"  # as may follow a unit
@@ -132,10 +133,18 @@ _END = re.compile(rf"(?i)(\W+({_QUALIFIER}))*\W*([(\[].*)?$")
 _BRACKET = r"(?i)[(\[](?!(?:{})\b)\w[^()\[\]]*[)\]]"  # that begins with none of these words
 _POWER_OF_TEN = re.compile(r"(?<!\d)10(?:(?:\^|\*\*)[+\u2212-]?\d+|\u207b?[¹²³\u2074-\u2079])")
 _STEP = r"0?[.,]0*1|1([,. ]?000)+|1e[+-]?\d+"  # as no rating is written
+_NO_COUNT = r"(?<![\W\d]\d)(?<!^\d)"  # before a sign, as in the rating 12x0.5 kW
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
     rf"(?i)([(\[]|\bin )({_STEP}) ?[kmg]?w"
-    rf"|((?<![a-z\d])x|[\u00d7\u00f7]|wh? ?[x*/]) ?(10+|{_STEP})\b"
-    rf"|((?<!\d)['\u2019]|[(\[]|\bin |wh? )000\b|\b000s\b|\b({_MULTIPLES})\b"
+    rf"|((?<![a-z\d])x|{_NO_COUNT}\u00d7|\u00f7|wh? ?[x*/]|[)\]] ?\*) ?(10+|{_STEP})\b"
+    rf"|{_NO_COUNT}(?<!\d )((?<![a-z])x|[\u00d7*]) ?0[.,]\d"
+    rf"|((?<!\d)['\u2019]|[(\[]|\bin |\b[kmg]?wh?[)\],]? |, (?=000 ?[kmg]?w))000\b|\b000s\b"
+    rf"|\b({_MULTIPLES}|(hundred|thousand|million) ([kmg]?wh?|\w*watt\w*))\b"
+)
+_TIMES, _NUMBER = "[x*·\u00d7\u2219\u22c5]", r"\d[\d.,]*(e[+-]?\d+)?"
+_FACTOR = re.compile(  # any that shares its brackets with nothing but the unit, which is the @
+    rf"(?i)[(\[](({_TIMES} ?{_NUMBER}|{_NUMBER} ?{_TIMES}) ?@|{_NUMBER} ?@/(bit|count|digit|lsb)"
+    rf"|@ ?(({_TIMES}|[/\u00f7]) ?{_NUMBER}| ({_STEP})))[)\]]"
 )
 _LIKE_A_SYMBOL = re.compile(
     r"\[(?![A-Z][a-z]{3})[^\W\d_]{2,}\]"
@@ -165,10 +174,13 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
     rating, as in ``Pump 5 kW``. Of equals the last counts. A `nameless` heading holds no bus's
     name, so a unit at its end is one.
     """
-    words, found = _respelled(_POWER_OF_TEN.sub("1000", heading), meant), []  # any is refused
+    words, found = _respelled(_POWER_OF_TEN.sub("1000", heading), meant), []
+    scaled = _POWER_OF_TEN.search(heading) or _SCALED.search(words)
     likely = _COULD_BE.get(meant, _LIKE_POWER)
     for unit, start, end in _terms(words):
         before, after, word = words[:start], words[end:], words[start:end].lower()
+        if unit.quantity in (meant, *likely[:2]):
+            scaled = scaled or _FACTOR.search(f"{before}@{after}")
         opens, closes = before.endswith(("(", "[")), after.startswith((")", "]"))
         last, letter = _END.match(after), word.isalpha() and len(word) == 1
         announced = before.lower().endswith((f"{unit.quantity} ", "voltage "))  # as in current_a
@@ -189,7 +201,7 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
             rating = unit.quantity in likely[:2] or (word == "%" and before.endswith(" "))
             if rating and meant != "time" and (amount.start() or last):
                 found.append((0, unit))
-        elif _ONLY_ALONE.fullmatch(word):
+        elif _ONLY_ALONE.fullmatch(words[start:end]):
             if (opens and closes) or (last and announced and unit.quantity != "power"):
                 found.append((1, unit))
         elif opens or closes:
@@ -201,7 +213,7 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
         if meant == "time" or (not named(bracket) and _LIKE_A_SYMBOL.fullmatch(bracket)):
             found.insert(0, (1, Unit(bracket[1:-1], "unknown")))
     best = [unit for rank, unit in found if rank == max(found)[0]]
-    if (best and _SCALED.search(words)) or (meant == "time" and len({u.size for u in best}) > 1):
+    if (best and scaled) or (meant == "time" and len({u.size for u in best}) > 1):
         return Unit(heading, "unknown")
     return best[-1] if best else None
 

@@ -3,7 +3,6 @@
 import re
 import resource
 from dataclasses import dataclass, field
-from functools import cached_property
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, Final
@@ -11,6 +10,7 @@ from typing import Any, Final
 import msgspec
 
 from gridsieve.errors import InputError
+from gridsieve.system.caching import cached_property
 
 Spec = dict[str, Any]
 

@@ -1,6 +1,6 @@
 """The evidence in stores, checked with the controller's own proofs."""
 
-from functools import cache, cached_property
+from functools import cache
 
 from gridsieve import commission, plugins
 from gridsieve.control.law import LAW
@@ -27,6 +27,7 @@ from gridsieve.records.evidence import (
     outside_gate,
 )
 from gridsieve.scenario.model import Island, Scenario
+from gridsieve.system.caching import cached_property
 
 _NO_FAULT = Evidence("refuted", "The bytes show no fault.")
 

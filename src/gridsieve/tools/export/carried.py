@@ -43,13 +43,13 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
     for chunk in read(setting, claims, deliveries):
         sent = sent_values.sent(chunk)
         values = [each[chunk.new][:, sender] for each in (chunk.sent_voltage, chunk.sent_share)]
+        intercepted = _intercept(chunk, values)  # a claim has that in it already
         lying = np.zeros(values[0].shape, bool)
         lies = claims.between(chunk.start, chunk.stop)
         cells = lies["round"] - chunk.start, graph.edge[lies["node"], lies["to"]]
         for name, column in zip(_VALUES, values, strict=True):
             column[cells] = np.where(np.isnan(lies[name]), np.nan, lies[name])
         lying[cells] = sent.lying[cells[0], lies["node"]]
-        intercepted = _intercept(chunk, values)
 
         bits = np.zeros(sent.lying.shape)
         rows = deliveries.between(chunk.start, chunk.stop)
@@ -68,7 +68,8 @@ def _intercept(chunk: Chunk, values: list[Array]) -> Array:
     """Add what each man in the middle added, and say where."""
     case, graph = chunk.setting.case, chunk.setting.graph
     intercepted = np.zeros(values[0].shape, bool)
-    for hit in (hit for hit in case.hits if hit.event.do == "intercept"):
+    taps = (hit for hit in case.hits if hit.event.do == "intercept")
+    for hit in sorted(taps, key=lambda hit: (hit.start, -hit.number)):  # as `Interception` does
         event, wave = hit.event, Waveform(hit.event, case.settings.round_ms)
         for receiver in (to for sender, to in event.links if sender == hit.node):
             edge = graph.edge[graph.index[hit.node], graph.index[receiver]]

@@ -15,7 +15,7 @@ from gridsieve.errors import SimulatorError
 from gridsieve.judge import outside, tables
 from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest
-from gridsieve.runfolder.tables import reader, require_room
+from gridsieve.runfolder.tables import groups_with_room, reader
 from gridsieve.system import folders, workers
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export import carried, dataset, measurements
@@ -79,8 +79,7 @@ def _convert(table: Path, sheet: Path) -> None:
                 tables.reading(path, table.parent),
                 reader(path, read_dictionary=words, pre_buffer=False) as file,
             ):
-                for group in range(file.num_row_groups):
-                    require_room(path, [group])
+                for group in groups_with_room(path):
                     rows = file.read_row_group(group, schema.names, use_threads=False)
                     yield from rows.to_batches(_BATCH)
 

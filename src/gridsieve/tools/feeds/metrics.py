@@ -1,5 +1,7 @@
 """A feed's lines, summed up for Prometheus."""
 
+from operator import itemgetter
+
 from prometheus_client import CollectorRegistry, Counter, Gauge, start_http_server
 
 from gridsieve.control.neighbor import FAULTY, HIJACKED, STALE, SUSPECT, TRUSTED
@@ -27,7 +29,7 @@ class Metrics:
         self._marks = gauge("marks", "Directed links that bear a mark now", "island", "mark")
         self._faults = counter("faults", "Faults that began", "kind", "planned")
         self._broken = gauge("promise_broken", "Whether a promise broke", "island", "promise")
-        self._standing: dict[tuple[str, str], str] = {}  # by observer and subject
+        self._standing: dict[tuple[str, str], Line] = {}  # by observer and subject
         self._server, _ = start_http_server(port, address, registry)
         self.port: int = self._server.server_port
 
@@ -55,10 +57,10 @@ class Metrics:
                 self._isolations.labels(line["island"]).inc()
             case {"type": "mark", "island": island, "mark": mark}:
                 link = line["observer"], line["subject"]
-                if link in self._standing:
-                    self._marks.labels(island, self._standing[link]).dec()
-                self._standing[link] = mark
-                self._marks.labels(island, mark).inc()
+                if before := self._standing.get(link):
+                    self._marks.labels(island, before["mark"]).dec()
+                self._standing[link] = max(line, before or line, key=itemgetter("round"))
+                self._marks.labels(island, self._standing[link]["mark"]).inc()
                 self._changes.labels(island, mark).inc()
             case {"type": "fault"}:
                 self._faults.labels(line["kind"], str(line["planned"]).lower()).inc()

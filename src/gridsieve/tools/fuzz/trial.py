@@ -72,7 +72,7 @@ def trial_of(verdict: Verdict) -> Trial:
             *earliest.values(),
             *(Failure("inconclusive", reason) for reason in verdict.inconclusive[:1]),
         ],
-        caused=sorted({each.cause for each in verdict.incidents if each.breaks and each.cause}),
+        caused=sorted(verdict.unsafe_incidents.keys() - {"none"}),
         false_alarms=verdict.false_alarms or 0,
         promises=verdict.promises,
         link_rounds=verdict.link_rounds,

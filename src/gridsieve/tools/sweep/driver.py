@@ -86,15 +86,20 @@ def run(
         cells, earlier = plan.cells(), ledger.finished
         if file := plan.changed_file(earlier.values()):
             raise another_sweep(folder, f"{file} has changed")
-        # Nothing tells whether a class's globals have changed, but what it does with them.
-        again = sorted(cell for cell in earlier if cell.variant in plan.with_classes)
         outcomes = {cell: earlier[cell] for cell in cells if cell in earlier}
+        missing = [cell for cell in cells if cell not in outcomes]
+        # Only results tell whether a lost file was a mere cache, or a class's globals have changed.
+        lost = plan.lost_file(earlier.values()) if missing else None
+        again = sorted(cell for cell in earlier if lost or cell.variant in plan.with_classes)
         reused = len(outcomes.keys() - again)
         if reused:
             notify(f"{reused:,} of {len(cells):,} runs were finished earlier")
-        if again:
+        if lost:
+            notify(
+                f"repeating {counted(len(again), 'run')} to see if it matters that {lost} is gone"
+            )
+        elif again:
             notify(f"repeating {counted(len(again), 'run')} of a class; a file's would be kept")
-        missing = [cell for cell in cells if cell not in outcomes]
         if total := len(again) + len(missing):
             opening = (
                 pools.local(min(workers or cores(), total), folder)
@@ -109,9 +114,10 @@ def run(
                         if cell not in earlier:
                             outcomes[cell] = outcome
                             if outcome.status != "inconclusive":  # those get another try next time
-                                ledger.add(cell, outcome)
+                                ledger.add(cell, plan.portable(outcome))
                         elif not outcome.repeats(earlier[cell]):
-                            cause = f"a class now gives other results for seed {cell.seed}"
+                            culprit = f"without {lost}, a plug-in" if lost else "a class"
+                            cause = f"{culprit} now gives other results for seed {cell.seed}"
                             raise another_sweep(folder, outcome.error or cause)
                         progress(count, reused + total)
             except (KeyboardInterrupt, SimulatorError, OSError) as error:

@@ -33,7 +33,7 @@ from gridsieve.scenario.files import plain
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.system.version import build
-from gridsieve.tools.sweep.trial import RunFigures, SweepJob
+from gridsieve.tools.sweep.trial import COPIES, RunFigures, SweepJob
 
 FORMAT = 2
 MOST_VARIANTS = 1_000
@@ -73,7 +73,7 @@ class SweepPlan:
         self.vary = {key: _choices(key, values) for key, values in vary.items()}
         _check_size(seeds, self.vary, overrides)
         self.variants = [
-            dict(zip(self.vary, values, strict=True))
+            dict(sorted(zip(self.vary, values, strict=True), key=_depth))
             for values in itertools.product(*self.vary.values())
         ]
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
@@ -104,6 +104,8 @@ class SweepPlan:
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
+        near = [*map(os.path.dirname, self._plug_ins), ""]
+        self._homes = [form(one) for one in near for form in (os.path.abspath, os.path.realpath)]
         self.name = scenario.name
         first = self._first_seed
         self.seeds = range(first, first + seeds)
@@ -184,12 +186,12 @@ class SweepPlan:
 
         Only a run can tell which file its code means, once that has edited the path.
         """
-        told = {entry for outcome in outcomes for entry in outcome.imported.items()}
+        told = self._located(outcome.imported for outcome in outcomes)
         here = file_digests({file for file, _ in told})
         for file, digest in sorted(told):
             if {self._imported.setdefault(file, digest), here.get(file, digest)} != {digest}:
                 return file
-        opened = {entry for outcome in outcomes for entry in outcome.opened.items()}
+        opened = self._located(outcome.opened for outcome in outcomes)
         for file, digest in opened:
             now = plug_in_data.digest(file, self._began)
             self._opened.setdefault(file, set()).update({digest, now} - {plug_in_data.MISSING})
@@ -197,6 +199,40 @@ class SweepPlan:
             if len(self._opened[file]) > 1 and plug_in_data.OUTPUT not in self._opened[file]:
                 return file
         return None
+
+    def lost_file(self, outcomes: Collection[RunFigures]) -> str | None:
+        """One that these runs only read, and that this machine had then, but has no more."""
+        told = [files for outcome in outcomes for files in (outcome.imported, outcome.opened)]
+        output = {file for file, digest in self._located(told) if digest == plug_in_data.OUTPUT}
+        had = {self._path(name) for name in set().union(*told) if not os.path.isabs(name)}
+        return next(itertools.filterfalse(os.path.isfile, sorted(had - output)), None)
+
+    def portable(self, outcome: RunFigures) -> RunFigures:
+        """Each of its files that is here gets a second name, which holds if the project is moved.
+
+        That is the number of a plug-in's folder or the working one, and the path from there.
+        """
+
+        def renamed(files: dict[str, str]) -> dict[str, str]:
+            found = dict(files)
+            for file, digest in files.items():
+                path = Path(file)
+                home = next(filter(path.is_relative_to, self._homes), None)
+                if home and COPIES not in path.parts and os.path.isfile(path):
+                    found[f"{self._homes.index(home)}/{path.relative_to(home)}"] = digest
+            return found
+
+        return msgspec.structs.replace(
+            outcome, imported=renamed(outcome.imported), opened=renamed(outcome.opened)
+        )
+
+    def _located(self, told: Iterable[dict[str, str]]) -> set[tuple[str, str]]:
+        entries = {entry for files in told for entry in files.items()}
+        return {(self._path(name), digest) for name, digest in entries}
+
+    def _path(self, name: str) -> str:
+        home, _, rest = name.partition("/")
+        return os.path.join(self._homes[int(home)], rest) if home else name
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""
@@ -327,6 +363,11 @@ def _choices(key: str, values: Iterable[object]) -> list[object]:
     return choices
 
 
+def _depth(setting: tuple[str, object]) -> int:
+    """A whole table is set before the keys in it, which it would wipe."""
+    return setting[0].count(".")
+
+
 def _check_size(seeds: int, vary: dict[str, list[object]], overrides: Mapping[str, object]) -> None:
     variants = math.prod(map(len, vary.values()))
     if not isinstance(seeds, Integral):
@@ -337,6 +378,6 @@ def _check_size(seeds: int, vary: dict[str, list[object]], overrides: Mapping[st
         raise InputError(f"--vary: {variants:,} combinations; the limit is {MOST_VARIANTS:,}")
     if variants * seeds > MOST_RUNS:
         raise InputError(f"--seeds: {variants * seeds:,} runs in all; the limit is {MOST_RUNS:,}")
-    for key in vary:
-        if key in overrides:
-            raise InputError(f"--vary {key}: this key is also given a fixed value")
+    for key, fixed in itertools.product(vary, overrides):
+        if f"{fixed}.".startswith(f"{key}."):
+            raise InputError(f"--vary {key}: {fixed} is also given a fixed value")

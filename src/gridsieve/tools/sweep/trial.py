@@ -25,6 +25,8 @@ from gridsieve.tools.sweep.detection import Detection
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
 
+COPIES = "gridsieve-plug-ins"  # the folder in which a worker elsewhere keeps plug-ins
+
 
 class SweepJob(NamedTuple):
     scenario: Scenario
@@ -135,14 +137,15 @@ class RunFigures(Struct, kw_only=True):
 
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
-    return plugins.hosted(job.scenario, _witnessed, job, scratch)
+    return plugins.hosted(job.scenario, _witnessed, job, scratch, {})
 
 
-def _witnessed(job: SweepJob, scratch: Path) -> RunFigures:
+def _witnessed(job: SweepJob, scratch: Path, homes: dict[str, str]) -> RunFigures:
+    """``homes`` has the folder that each folder of a plug-in's copy stands for."""
     with imports.witnessed(scratch) as imported, tempfile.NamedTemporaryFile(dir=scratch) as notes:
         reads = data.Reads(Path(notes.name).absolute(), job.began)
         if job.watched:
-            opens.watch(reads.in_folders({folder: folder for folder in job.watched}))
+            opens.watch(reads.in_folders({folder: folder for folder in job.watched} | homes))
         try:
             figures = _figures(job, scratch)
         finally:
@@ -192,12 +195,12 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
         island.plant = island.plant and moved(island.plant)
     for event in scenario.events:
         event.attack = event.attack and moved(event.attack)
-    return plugins.hosted(
-        scenario, _as_at_home, job._replace(scenario=scenario), scratch.absolute()
-    )
+    homes = {str(copies[file].parent): str(Path(file).resolve().parent) for file in copies}
+    job = job._replace(scenario=scenario)
+    return plugins.hosted(scenario, _as_at_home, job, scratch.absolute(), homes)
 
 
-def _as_at_home(job: SweepJob, scratch: Path) -> RunFigures:
+def _as_at_home(job: SweepJob, scratch: Path, homes: dict[str, str]) -> RunFigures:
     """A plug-in may pass over a file or a module that it does not find, and give other results."""
     if (job.plug_ins or job.scenario.programs) and os.path.isdir(
         job.folder
@@ -207,7 +210,7 @@ def _as_at_home(job: SweepJob, scratch: Path) -> RunFigures:
         _require(f"{file}, which an option names", file_digests([file]).get(file), digest)
     for folder in filterfalse(os.path.isdir, job.data_folders):
         raise InputError(f"a worker lacks the folder {folder}, which an option names")
-    figures = _witnessed(job, scratch)
+    figures = _witnessed(job, scratch, homes)
     reached = [plugins.reached(file) for file in plugins.files(job.scenario)]
     near = {name: path for modules in reached for name, path in modules.items()}
     for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
@@ -225,7 +228,7 @@ def _copy(job: SweepJob, file: Path, scratch: Path) -> Path:
     """The plug-in that the job brought, among links to what this machine has around its path."""
     content, file = job.plug_ins[str(file)], file.resolve()
     key = hashlib.sha256(job.call.encode() + bytes(file) + content).hexdigest()
-    root = scratch / "plug-ins" / key
+    root = scratch / COPIES / key
     if not (copy := root / file.relative_to(file.anchor)).exists():
         copy.parent.mkdir(parents=True, exist_ok=True)
         for own in (file, *file.parents[:-1]):

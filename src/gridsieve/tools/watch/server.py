@@ -175,7 +175,8 @@ class PageServer:
         text = (await request.body()).decode(errors="replace")
         done = await run_in_threadpool(operator.inject, self._folder, text)
         until = f", until round {done.event.until:,}" if done.event.until else ""
-        return PlainTextResponse(f"{done.event.do} in round {done.event.at:,}{until}")
+        words = f"{done.event.do} in round {done.event.at:,}{until}"
+        return PlainTextResponse(words + done.caveat())
 
     async def _stop(self, _: Request) -> Response:
         await run_in_threadpool(operator.stop, self._folder)

@@ -93,6 +93,7 @@ class ForkServer:
             at for at, one in self._controllers.items() if plan.reloads and one.customized
         }
         self._spent_s = 0.0  # by the reaped, less what everybody had spent before the start
+        self._running_s: dict[int, float] = {}  # by process id, at the last account
         self._woken, alarm = os.pipe2(os.O_NONBLOCK)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(alarm, warn_on_full_buffer=False)
@@ -358,11 +359,12 @@ class ForkServer:
         self._expect(worker, False)
         self._rounds.ended(worker)
         self._paused.discard(worker)
-        del self._pids[worker]
+        pid = self._pids.pop(worker)
         if worker in self._killed:
             self._killed.remove(worker)
             self._aside.pop(worker, None)
             return
+        self._spent_s += self._running_s.get(pid, 0.0)
         round = self._round(worker)
         name = self._children.pop(worker).name  # it stays down, whatever the scenario has planned
         self._agenda.drop(worker)
@@ -394,9 +396,10 @@ class ForkServer:
         return [*self._pids.values(), *(spare.pid for spare in self._spares.values())]
 
     def _total_s(self) -> float:
-        running_s = sum(map(self._cpu_s, self._pids.keys() - self._killed))
+        running = self._pids.keys() - self._killed
+        self._running_s = {self._pids[worker]: self._cpu_s(worker) for worker in running}
         spares_s = sum(kernel.cpu_seconds(spare.pid) for spare in self._spares.values())
-        return self._spent_s + time.process_time() + running_s + spares_s
+        return self._spent_s + time.process_time() + sum(self._running_s.values()) + spares_s
 
     def _cpu_s(self, worker: int) -> float:
         if self._plan.children[worker].customized or worker not in self._controllers:

@@ -2,7 +2,7 @@
 
 It waits for a mate, however slow, for as long as heartbeats pass both ways. After that it goes on
 alone and *shuns* the mate: it sends it nothing but heartbeats, until that has caught up. So no
-controller reads a datagram from far ahead of its own round, which would date its verdicts wrongly.
+controller reads a datagram from ahead of its own round, which would date its verdicts wrongly.
 
 When they hear each other again, the one that is behind skips the rounds for which its machine
 stood still. It runs any others, and the one that is ahead waits.
@@ -19,7 +19,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.engine.live.processes.clock import CATCH_UP
+from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 PATIENCE_S: Final = 3.0  # a hypervisor takes a core for up to about half of that
@@ -54,10 +54,10 @@ class Mate:
         self.heard = Progress()
         self.is_awaited = True
         self.unanswered: i64 = 0  # beats of this host, less the worth of its answers
-        self.left_at = -math.inf  # how far time here has gone without it
+        self.left_at = -math.inf  # rounds due up to this were given out here without it
 
     def is_shunned(self) -> bool:
-        return not self.is_awaited or self.heard.position + WINDOW_ROUNDS < self.left_at
+        return not self.is_awaited or self.heard.position < self.left_at
 
     def stepped(self) -> float:
         """A sample from before this is lost, if it has not come."""
@@ -91,8 +91,10 @@ class Mates:
                 mate.is_awaited = False
 
     def move_to(self, position: float) -> None:
+        """Read the position once the plants here know whom to wait for. Until then they go on."""
         self.own.position = position
         for mate in self._all:
+            mate.left_at = min(mate.left_at, position + PLANT_LEAD)
             if 2 * mate.unanswered > self._patience or mate.is_shunned():
                 self.own.split_until = position + 2 * WINDOW_ROUNDS
 
@@ -118,12 +120,12 @@ class Mates:
         heard.stepped, heard.answered = max(heard.stepped, stepped), max(heard.answered, answered)
         heard.split_until = max(heard.split_until, split_until)
         if answers:
-            mate.left_at = mate.left_at if mate.is_awaited else here
+            mate.left_at = mate.left_at if mate.is_awaited else math.inf  # until the next move
             mate.unanswered, mate.is_awaited = max(0, mate.unanswered - _ANSWER_WORTH), True
         if min(left_at, self._excused) > here + TIMELY_ROUNDS:
             self.floor = min(left_at, self._excused)
             for other in self._all:
-                other.left_at = self.floor
+                other.left_at = max(other.left_at, self.floor)
         return range(since, until)
 
     def horizon(self) -> float:

@@ -1,0 +1,24 @@
+# Where the manual disagreed with itself
+
+A model listed what the manual of 0.4.0 promises, and found 17 places where two pages disagreed. The rule was that the stricter one binds, unless two worlds that were run show that nothing can keep it.
+Most were a sentence that left out a condition. Those in bold were not, and are bugs until the code keeps the stricter promise.
+
+| the two statements | settled |
+|---|---|
+| The log takes 50 bytes a round, or 10. | 10 is what is measured. It stands once, in [the run folder](../docs/run-folder.md#size). |
+| Status 2 starts and writes nothing, but an `inject` may still happen and a sweep has run. | A request that got no answer cannot be known to have failed. The message says which it is, and so does [Commands](../docs/commands.md#exit-status). |
+| `--out` must be empty, but a rejoin uses a full one. | The rule is that no result is overwritten. Commands names both cases. |
+| 1% of random scenarios break a promise, but that leaves out those that are unsafe with a cause. | The README says so beside the figure. |
+| Three liars move the mean by 1.13% at most, or by 1.9%. | The first is at rest. The README gives both. |
+| `safe` needs few liars, or none of the assumptions. | The stricter binds: converters are covered whatever liars say. **The controller does not always keep that.** |
+| No causeless incident, every plain lie caught, lateness is `stale`; but the known issues admit each. | The promises stand, and the judge says `broken`. **The first two are open bugs.** A silent node that over `f` neighbors accuse stays `suspect` for their word, not its lateness. |
+| A store takes 10 to 40 kB however long the run, or 16 MB and more. | It grows with isolations and orders, not with time. |
+| The run's verdict is `verify`'s, but not with absent or thinned tables. | Thinning no longer changes a promise's word, only which figures are known. With tables absent `verify` has nothing to judge, and the manual says that. |
+| A slow sync is one of over 5 rounds, or of over 10. | 5, for measured and for outside faults. |
+| Old scenarios open as they are, but some tables are refused. | The refused ones have two readings, and the message names the key. The changelog's sentence now points to them. |
+| Hidden hangs, holds after a stall and meters' self-blame are fixed, but are known issues. | Each was narrowed, not ended. **The hold in strict time is open**; the other two have their two worlds. |
+| `inject` takes any event, but none with a `period`. | Both pages say that it takes none. |
+| A hang gives status 3, but not at a terminal, and a hung policy can be `held`. | One page has the rule, and the others link to it. **A hang of under 10 rounds' length before a node is gone for good still passes.** |
+| The attacker cannot choose an honest sensor's reading, but `false_data` does. | That node counts as compromised, as for a broken sensor. |
+| Isolation takes a median of 1 round, or up to 3. | The first is the virtual engine's. The README gives both. |
+| Each known issue has a test, but the limits of size have none. | Their section says so. |
