@@ -13,7 +13,7 @@ from gridsieve.errors import InputError, SimulatorError
 if TYPE_CHECKING:
     from gridsieve.api import Run, build, compare, load, open_run, run, save
 
-__version__ = "0.4.1"
+__version__ = "0.5.0.dev0"
 __all__ = [
     "InputError",
     "Run",
