@@ -51,7 +51,7 @@ def test_a_store_of_either_format_takes_a_memory_of_any_length(name, held):
     assert not store.parse(file.read()).damaged
 
 
-@pytest.fixture(params=["run-1", "run-2", "log-2", "run-2b", "log-2b", "run-3", "log-3", "run-4"])
+@pytest.fixture(params=sorted(path.name for path in [*HERE.glob("run-*"), *HERE.glob("log-*")]))
 def folder(request, tmp_path):
     """The same small attack in each: four converters, of which the mill lies."""
     copy = shutil.copytree(HERE / request.param, tmp_path / "run")

@@ -10,6 +10,7 @@ import pytest
 
 from gridsieve import api
 from gridsieve.records import log
+from gridsieve.records.info import FORMAT
 from gridsieve.runfolder import manifest
 from gridsieve.runner import recording
 from gridsieve.system import folders, workers
@@ -78,7 +79,7 @@ def test_every_command_names_a_lost_last_file(shell, folder, command):
 
 def test_a_folder_cannot_pass_for_an_old_one_by_its_format_alone(folder):
     info = folder / "run.json"
-    info.write_text(info.read_text().replace('"format": 4', '"format": 1'))
+    info.write_text(info.read_text().replace(f'"format": {FORMAT}', '"format": 1'))
     assert_named(folder, info, "damaged")
 
 

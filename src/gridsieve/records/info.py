@@ -11,7 +11,7 @@ from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Behind, FullSocket, Restarting, SlowCode, Unfinished
 from gridsieve.system import folders
 
-FORMAT = 4
+FORMAT = 5
 LAST_MOMENTS_S = 2.0  # a failure takes so much of a log at most, if the backup keeps up
 # Time that waits is real time if it is so close to the wall clock in 99% of its rounds,
 CLOSE_ROUNDS = 2
