@@ -33,7 +33,7 @@ trusted it again, though two others held proof. The old controller had no rule a
 ## Causes are computed only where something failed
 
 `weak_lines` needs a load flow in each round, and `stuck` a window over every bus. So exceptions are
-generators, which the ledger consumes only for a cell that has already failed and has no earlier excuse.
+generators, which the scorecard consumes only for a cell that has already failed and has no earlier excuse.
 A run that holds pays for none of them.
 
 An incident that breaks the promise only by adding to earlier rounds can have no caused round of its

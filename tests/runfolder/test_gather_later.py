@@ -21,7 +21,7 @@ from gridsieve.engine.live.concluding import give_verdict
 from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
-from gridsieve.judge.ledger import Ledger
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.records import log
 from gridsieve.records.info import saved_info
 
@@ -166,7 +166,7 @@ def test_a_log_of_an_older_release_is_judged_from_its_tables(tmp_path):
 
 def test_an_added_island_is_judged_by_todays_rules(logs, shell, monkeypatch):
     with monkeypatch.context() as older:
-        older.setattr(Ledger, "fail", lambda *_, **__: None)
+        older.setattr(Scorecard, "fail", lambda *_, **__: None)
         sealed(shell.folder / "run", logs[0] + logs[1])
     shell("gather", "run", "--no-tables", "--no-report", expect=0)
     shell("gather", "run", "--island", "b", "--no-report", expect=1)

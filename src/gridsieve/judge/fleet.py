@@ -14,9 +14,9 @@ from gridsieve.judge import case, cells, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout, overrunning
 from gridsieve.judge.island import IslandOutcome, judge_island, proven
-from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.promises.safe import worse
+from gridsieve.judge.scorecard import earliest, tightest
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,

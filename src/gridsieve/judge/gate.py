@@ -7,7 +7,7 @@ from typing import Any, get_args
 import msgspec
 from msgspec import inspect
 
-from gridsieve.judge.ledger import KEPT
+from gridsieve.judge.scorecard import KEPT
 from gridsieve.judge.verdict import PROMISES, Cause, Expectation, GateResult, Verdict
 from gridsieve.scenario.model import Expect, Scenario
 from gridsieve.scenario.place import Place

@@ -8,8 +8,8 @@ from gridsieve.judge import assumptions, readings, windows
 from gridsieve.judge.causes import Causes, near_a_limit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import together
-from gridsieve.judge.ledger import Describe, Exceptions, finite
 from gridsieve.judge.promises.check import Check
+from gridsieve.judge.scorecard import Describe, Exceptions, finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.steering import SLOW_WAY, Steering
@@ -217,10 +217,10 @@ class Agreement(Check):
             self.worst[figure] = finite(worst)
         widened = _widened(chunk, limit), "pu"
         exceptions = chain(exceptions, [(SLOW_WAY, self._steering.held_up)])
-        self.ledger.gauge(chunk, clause, judged, widened, describe, exceptions)
+        self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
         tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)
-        self.ledger.exercised |= bool((judged[chunk.new][tested[chunk.new]] >= 0).any())
+        self.scorecard.exercised |= bool((judged[chunk.new][tested[chunk.new]] >= 0).any())
 
     def _trust(self, chunk: Chunk) -> None:
         graph, quiet = self.graph, chunk.quiet[:, None]
@@ -237,11 +237,11 @@ class Agreement(Check):
 
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
         unwell = quiet & accompanied & chunk.present & (chunk.status != OK)
-        self.ledger.sweep(chunk, "a connected node is ok", unwell, describe_status)
+        self.scorecard.sweep(chunk, "a connected node is ok", unwell, describe_status)
         mates = self._mates[chunk.stretch] & ~self.timeline.tapped[chunk.stretch]
         wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
         mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
-        self.ledger.sweep(
+        self.scorecard.sweep(
             chunk, "a healthy neighbor is not left out", wary, describe_verdict, mended
         )
 

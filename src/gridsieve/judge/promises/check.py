@@ -4,8 +4,8 @@ from abc import ABC, abstractmethod
 from typing import ClassVar
 
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.progress import Progressing
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.timeline import Timeline
 
@@ -19,7 +19,7 @@ class Check(Progressing, ABC):
         self.setting = setting
         self.graph = setting.graph
         self.names = setting.graph.names
-        self.ledger = Ledger(self.promise, setting)
+        self.scorecard = Scorecard(self.promise, setting)
 
     @property
     def timeline(self) -> Timeline:
@@ -32,4 +32,4 @@ class Check(Progressing, ABC):
     def see(self, chunk: Chunk) -> None: ...
 
     def book(self) -> None:
-        """Put into the ledger what it has followed across chunks, as that stands by now."""
+        """Put into the scorecard what it has followed across chunks, as that stands by now."""

@@ -8,9 +8,9 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.faults import Restart
-from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.progress import Progressing
 from gridsieve.judge.promises.hold import moved
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SLOWEST_SYNC, STATUS_NAMES, TIMELY, Array
 from gridsieve.records.rounding import differs, rounded
@@ -59,12 +59,12 @@ class FirstRow(NamedTuple):
 class CommitCheck(Progressing):
     derived = ("_waiting",)
 
-    def __init__(self, setting: Setting, ledger: Ledger) -> None:
+    def __init__(self, setting: Setting, scorecard: Scorecard) -> None:
         self.starts: list[FirstRow] = []
         self.memories = [Memory()] * setting.graph.size
         self._setting = setting
         self._names = setting.graph.names
-        self._ledger = ledger
+        self._scorecard = scorecard
 
     def learn(self) -> None:
         """A restart waits for its node's next row."""
@@ -106,7 +106,7 @@ class CommitCheck(Progressing):
             words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
             return self._names[node], words
 
-        self._ledger.gauge(
+        self._scorecard.gauge(
             chunk,
             "rounds between commits",
             np.where(chunk.present & (owing > 0), owing + 1, -1),
@@ -126,7 +126,7 @@ class CommitCheck(Progressing):
         low, high, value = (rounded(values[fresh]) for values in (low, high, committed))
         foreign = np.zeros_like(fresh)
         foreign[fresh] = ~((low <= value) & (value <= high))
-        self._ledger.sweep(chunk, "what is committed was the setpoint", foreign, describe_value)
+        self._scorecard.sweep(chunk, "what is committed was the setpoint", foreign, describe_value)
 
     def _joining(self, chunk: Chunk) -> None:
         joining = chunk.honest & chunk.active & (chunk.status == JOINING)
@@ -137,7 +137,7 @@ class CommitCheck(Progressing):
             return self._names[node], "it moved its setpoint while it was joining"
 
         own, converter = moved(chunk, joining)
-        self._ledger.sweep(chunk, "a joining node moves nothing", own | converter, describe)
+        self._scorecard.sweep(chunk, "a joining node moves nothing", own | converter, describe)
 
     def _restart(self, chunk: Chunk, node: int, row: int, over: list[Restart]) -> None:
         round, name = chunk.first + row, self._names[node]
@@ -148,10 +148,10 @@ class CommitCheck(Progressing):
         self.starts.append(FirstRow(node, over[0].round, round, intact))
         if not chunk.honest[row, node]:
             return
-        self._ledger.exercised = True
+        self._scorecard.exercised = True
 
         def fail(clause: str, words: str) -> None:
-            self._ledger.fail(clause, round, name, words)
+            self._scorecard.fail(clause, round, name, words)
 
         memory = self._recall(chunk, node, row)
         status, committed = chunk.status[row, node], chunk.committed[row, node]

@@ -25,8 +25,8 @@ class Durable(Check):
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
-        self._commits = CommitCheck(setting, self.ledger)
-        self._isolations = Isolations(setting, self.ledger)
+        self._commits = CommitCheck(setting, self.scorecard)
+        self._isolations = Isolations(setting, self.scorecard)
 
     def learn(self) -> None:
         setting = self.setting
@@ -65,7 +65,7 @@ class Durable(Check):
                     raise ValueError("a page fails its checksum, or is gone")
                 for fault, definite in faults:
                     words = f"its store {fault}"
-                    self.ledger.fail(
+                    self.scorecard.fail(
                         "the store holds it", self._last, name, words, definite=definite
                     )
 

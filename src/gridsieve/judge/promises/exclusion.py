@@ -4,7 +4,7 @@ import numpy as np
 
 from gridsieve.judge import chunks, windows
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import Ledger
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
     CONNECTS_DELAY,
@@ -23,8 +23,8 @@ _LONGEST = PHYSICS + HOPS * CONNECTS_DELAY  # that the deadline can be
 class Exclusion:
     """Follows one liar in its neighbors' verdicts, and in ``left_out.parquet``."""
 
-    def __init__(self, setting: Setting, ledger: Ledger, liar: int) -> None:
-        self._setting, self._ledger, self._liar = setting, ledger, liar
+    def __init__(self, setting: Setting, scorecard: Scorecard, liar: int) -> None:
+        self._setting, self._scorecard, self._liar = setting, scorecard, liar
         self._edges = setting.graph.watching(liar)
         self._neighbors = setting.graph.observer[self._edges]
 
@@ -72,7 +72,7 @@ class Exclusion:
 
         waited = np.where(trusts & (due > 0), due, -1)
         clause = "rounds until the island leaves it out"
-        self._ledger.gauge(chunk, clause, waited, (limit, "rounds"), describe)
+        self._scorecard.gauge(chunk, clause, waited, (limit, "rounds"), describe)
 
     def _bound(self, chunk: Chunk, isolated: Array, rows: Array) -> tuple[Array, Array]:
         """The nodes near enough to more than f who isolated it, and the deadline, by round."""

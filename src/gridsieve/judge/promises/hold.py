@@ -42,7 +42,7 @@ class Hold(Check):
 
         cut_off = chunk.honest & chunk.active & ((alone >= NOTICE) | (chunk.status == DEGRADED))
         waiting = chunk.honest & (chunk.status == OK) & (alone > 0)
-        self.ledger.gauge(
+        self.scorecard.gauge(
             chunk,
             "rounds until degraded",
             np.where(waiting, alone + 1, -1),
@@ -50,7 +50,7 @@ class Hold(Check):
             describe_late,
         )
         if cut_off[chunk.new].any():
-            self.ledger.exercised |= bool((cut_off & (alone > TIMELY)).any())
+            self.scorecard.exercised |= bool((cut_off & (alone > TIMELY)).any())
             self._holding(chunk, cut_off & (chunk.status != OK))
 
     def _alone(self, chunk: Chunk) -> Array:
@@ -93,14 +93,14 @@ class Hold(Check):
             )
 
         own, converter = moved(chunk, holding)
-        self.ledger.sweep(chunk, "the setpoint stays", own, describe_move)
-        self.ledger.sweep(chunk, "the converter stays", converter, describe_converter)
+        self.scorecard.sweep(chunk, "the setpoint stays", own, describe_move)
+        self.scorecard.sweep(chunk, "the converter stays", converter, describe_converter)
         apart = holding & (chunk.status != JOINING) & (setpoint != committed)
         disk, overtaken = chunk.syncs.known, self._overtaken(chunk)
         if apart.any():  # a slow or full disk may also not have taken a first setpoint yet
             troubled = (disk > 0) & (np.isnan(committed) | overtaken)
             apart &= ~windows.lately(troubled, NOTICE)
-        self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap)
+        self.scorecard.sweep(chunk, "the setpoint is committed", apart, describe_gap)
 
     def _overtaken(self, chunk: Chunk) -> Array:
         """Where a write that was out as a node froze has landed, and a full disk has kept it."""

@@ -10,9 +10,9 @@ from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.disks import Disk
 from gridsieve.judge.faults import Restart
-from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.progress import Progressing
 from gridsieve.judge.promises.commits import FirstRow
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HANDED_BACK, HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
 from gridsieve.judge.timeline import tries
@@ -28,10 +28,10 @@ class IsolationSpan(NamedTuple):
 class Isolations(Progressing):
     derived = ("_timeline", "_wiped")
 
-    def __init__(self, setting: Setting, ledger: Ledger) -> None:
+    def __init__(self, setting: Setting, scorecard: Scorecard) -> None:
         self._setting = setting
         self._graph = setting.graph
-        self._ledger = ledger
+        self._scorecard = scorecard
         self._spells: list[list[IsolationSpan]] = [[] for _ in range(self._graph.edges)]
         self._back: set[Restart] = set()  # on a lost disk, and ok again since
         self._trusting: set[tuple[int, int]] = set()  # edge and round, when first ok after that
@@ -105,7 +105,7 @@ class Isolations(Progressing):
             round, observer = int(rows["round"][at]), int(rows["observer"][at])
             if not chunk.honest[round - chunk.first, observer]:
                 continue
-            self._ledger.exercised = True
+            self._scorecard.exercised = True
             synced = float(rows["synced_round"][at])
             # What was read back from the disk at a restart needs no write.
             if 0 <= synced <= round or (math.isnan(synced) and self._restarted(observer, round)):
@@ -113,7 +113,7 @@ class Isolations(Progressing):
             when = f"confirmed only in round {synced:.0f}" if synced >= 0 else "never confirmed"
             words = f"it reported an isolation whose write was {when}"
             name = self._graph.names[observer]
-            self._ledger.fail("synced before it takes effect", round, name, words, definite=True)
+            self._scorecard.fail("synced before it takes effect", round, name, words, definite=True)
 
     def _rejoined(self, chunk: Chunk, restart: Restart) -> bool:
         """Note whom a node trusts in its first round as ``ok``, if that has come."""
@@ -140,7 +140,7 @@ class Isolations(Progressing):
             observer, subject = graph.ends(edge)
             return observer, f"it still holds {subject} hijacked, against an operator's order"
 
-        self._ledger.gauge(
+        self._scorecard.gauge(
             chunk,
             "rounds until a reinstatement",
             np.where(overdue & able, chunk.accrued("order overdue", able, overdue), -1),
@@ -244,7 +244,7 @@ class Isolations(Progressing):
         self, clause: str, edge: int, round: int, words: str, *, definite: bool = False
     ) -> None:
         observer, subject = self._graph.ends(edge)
-        self._ledger.fail(clause, round, observer, words, subject, definite=definite)
+        self._scorecard.fail(clause, round, observer, words, subject, definite=definite)
 
     def _spell(self, edge: int, round: int) -> IsolationSpan | None:
         begun = self._spells[edge][: bisect_right(self._spells[edge], (round, NEVER))][-1:]

@@ -4,8 +4,8 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
+from gridsieve.judge.scorecard import Exceptions, finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
     DEGRADED,
@@ -192,7 +192,7 @@ class Range(Check):
     def _judge(
         self, chunk: Chunk, what: str, bound: Array, estimates: Array, sensed: tuple[Array, Array]
     ) -> None:
-        self.ledger.sweep(
+        self.scorecard.sweep(
             chunk,
             "an estimate is a number",
             bound & ((chunk.status == OK) | (chunk.status == DEGRADED)) & np.isnan(estimates),
@@ -213,7 +213,7 @@ class Range(Check):
                 " the range that healthy nodes sensed"
             )
 
-        self.ledger.exercised |= self.ledger.gauge(
+        self.scorecard.exercised |= self.scorecard.gauge(
             chunk,
             f"{what} estimate outside the range",
             _outside(estimates, low, high),
@@ -291,5 +291,5 @@ class Range(Check):
             )
 
         unfounded = bound & ~np.isnan(asked) & ~fits
-        self.ledger.sweep(chunk, "the asked share fits the plant", unfounded, describe)
+        self.scorecard.sweep(chunk, "the asked share fits the plant", unfounded, describe)
         return np.where(chunk.healthy & fits, asked, np.nan)

@@ -7,7 +7,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import Ledger
+from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
     FAULTY,
@@ -31,9 +31,9 @@ _CLAUSE = "rounds until a sensor is faulty"
 
 
 class BrokenSensors:
-    def __init__(self, setting: Setting, ledger: Ledger, bound: Array) -> None:
+    def __init__(self, setting: Setting, scorecard: Scorecard, bound: Array) -> None:
         """``bound`` says, by stretch and edge, where the promise binds the observer."""
-        self._setting, self._ledger, self._bound = setting, ledger, bound
+        self._setting, self._scorecard, self._bound = setting, scorecard, bound
         self._hits = setting.hits("sensor")
 
     @cached_property
@@ -84,13 +84,13 @@ class BrokenSensors:
             words = f"it trusts {subject} again, though a sensor there is still dead or far off"
             return observer, words, subject
 
-        self._ledger.exercised |= bool((off & bound & named).any())
-        self._ledger.gauge(
+        self._scorecard.exercised |= bool((off & bound & named).any())
+        self._scorecard.gauge(
             chunk, _CLAUSE, np.where(owed, waited, -1), (PHYSICS, "rounds"), describe
         )
         stands = self._must_stand(chunk, sensor, named, glaring & ~limited[:, graph.subject])
         lapsed = stands & counts & (held == TRUSTED) & (waited <= PHYSICS)
-        self._ledger.sweep(chunk, _CLAUSE, lapsed, describe_lapse)
+        self._scorecard.sweep(chunk, _CLAUSE, lapsed, describe_lapse)
         return int(owed[chunk.new].any(axis=1).sum())
 
     def _must_stand(self, chunk: Chunk, sensor: str, named: Array, shows: Array) -> Array:

@@ -40,7 +40,7 @@ class Stale(Check):
         faults = any(fault.kind != THINNED for fault in case.faults)
         rough = self.timeline.rough[~self.timeline.thinned].any()
         tested = case.hits or faults or len(case.syncs) or rough
-        self.ledger.exercised = bool(tested) and self.graph.edges > 0
+        self.scorecard.exercised = bool(tested) and self.graph.edges > 0
 
     def see(self, chunk: Chunk) -> None:
         self._isolations(chunk)
@@ -67,7 +67,7 @@ class Stale(Check):
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
-            self.ledger.fail(
+            self.scorecard.fail(
                 _FALSE_ISOLATION, round, self.names[observer], words, name, definite=True
             )
 
@@ -101,7 +101,7 @@ class Stale(Check):
             )
             return observer, words, subject
 
-        self.ledger.gauge(
+        self.scorecard.gauge(
             chunk,
             "rounds until stale",
             np.where(watched & unmarked, chunk.silence + 1, -1),
@@ -148,7 +148,7 @@ class Stale(Check):
         # A mark that had a ground when it was given must go once that is long over.
         kept = doubted & unexplained & clean[:, None] & chunk.active[:, graph.observer]
         bad = (alarms & groundless | kept) & late & chunk.honest[:, graph.observer]
-        self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
+        self.scorecard.sweep(chunk, "lateness is not blamed", bad, describe)
 
     def _innocent(self, chunk: Chunk) -> Array:
         """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.

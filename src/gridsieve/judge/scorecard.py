@@ -48,7 +48,7 @@ def tightest(margins: Iterable[Margin]) -> list[Margin]:
     return list(worst.values())
 
 
-class Ledger:
+class Scorecard:
     def __init__(self, promise: str, setting: Setting) -> None:
         self.exercised = False
         self.finding = PromiseFinding(status="not_exercised")
