@@ -18,7 +18,7 @@ from machine_share import free_port
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster.backup import Backup, fetch, send
-from gridsieve.engine.cluster.channel import Channel, WrongSecret
+from gridsieve.engine.cluster.channel import Channel
 from gridsieve.engine.cluster.client import Caller, Client, Refusal
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
@@ -33,6 +33,7 @@ from gridsieve.records import log
 from gridsieve.records.mark import Mark
 from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.scenario.model import Event
+from gridsieve.system.channel import WrongSecret
 from gridsieve.system.interrupts import Interrupts
 
 MARK = Mark(run=log.run_id("run").hex())

@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from typing import Self, TypeVar
 
-from gridsieve.engine.cluster.channel import Channel, WrongSecret, within
+from gridsieve.engine.cluster.channel import Channel
 from gridsieve.engine.cluster.hosts import SECRET_VARIABLE, Hosts
 from gridsieve.engine.cluster.loop import Loop, Result
 from gridsieve.engine.cluster.messages import (
@@ -22,6 +22,7 @@ from gridsieve.engine.cluster.messages import (
 )
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.records.mark import Mark
+from gridsieve.system.channel import WrongSecret, within
 
 RETRY_S = 0.1
 _CONNECT_S = 1.5

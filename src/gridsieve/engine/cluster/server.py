@@ -10,7 +10,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from gridsieve.engine.cluster.backup import synced
-from gridsieve.engine.cluster.channel import Channel, WrongSecret
+from gridsieve.engine.cluster.channel import Channel
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client
 from gridsieve.engine.cluster.loop import Loop, Tasks, until
 from gridsieve.engine.cluster.messages import (
@@ -43,6 +43,7 @@ from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.errors import InputError
 from gridsieve.records.mark import difference
 from gridsieve.records.orders import Stop
+from gridsieve.system.channel import WrongSecret
 from gridsieve.system.interrupts import Interrupts
 
 LONG_POLL_S = 1.0
