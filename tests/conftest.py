@@ -9,13 +9,17 @@ from pathlib import Path
 
 import machine_share
 import pytest
+import scipy.linalg  # noqa: F401 (its BLAS is loaded here, to be limited below)
 from hypothesis import settings
+from threadpoolctl import threadpool_limits
 
 from gridsieve.system import workers
 
 # A loaded machine must not fail a property, and a run must not depend on the ones before it.
 settings.register_profile("gridsieve", deadline=None, derandomize=True, database=None)
 settings.load_profile("gridsieve")
+# Each worker would spin a thread on every core for tiny matrices. Commands keep their default.
+threadpool_limits(1, "blas")
 
 SMALL = """
 name = "small"
