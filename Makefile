@@ -8,13 +8,13 @@ BIN := $(VENV)/bin
 DEV := .venv-dev
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 # tests/conftest.py chooses how many workers there are, and what each gets.
-PYTEST := $(BIN)/python -m pytest -q -n auto --maxprocesses 16 --dist loadgroup
+PYTEST := $(BIN)/python -m pytest -q -n auto --maxprocesses 32 --dist loadgroup
 SOURCES := pyproject.toml setup.py MANIFEST.in \
 	$(shell find src/gridsieve -name __pycache__ -prune -o -type f ! -name vega.js -print | sort)
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
 INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
 
-.PHONY: help install dev wheel tools demo test lint bench clean
+.PHONY: help install dev wheel tools demo test quick lint bench clean
 .NOTPARALLEL:
 
 help:
@@ -23,6 +23,7 @@ help:
 	@echo "make dev      install it uncompiled into $(DEV), where an edit counts at once"
 	@echo "make wheel    build a wheel into dist/ that installs without a compiler"
 	@echo "make test     run the tests"
+	@echo "make quick    run the lint, and the tests that need no clock"
 	@echo "make lint     check style, types and the rules on imports"
 	@echo "make bench    run the benchmarks; pass options in ARGS"
 	@echo "make clean    remove $(VENV) and build products, but no runs"
@@ -42,8 +43,10 @@ demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
 
 test: $(INSTALLED) $(VENV)/group-test
+	$(PYTEST) -m "not serial"; first=$$?; $(PYTEST) -m serial && exit $$first
+
+quick: $(INSTALLED) lint
 	$(PYTEST) -m "not serial"
-	$(PYTEST) -m serial
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 

@@ -105,12 +105,18 @@ def pytest_xdist_auto_num_workers(config):
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
     """Tests that share a module's fixtures go to one worker, in order. Others go to any."""
+    own, others = [], []
     for item in items:
         fixtures = item._fixtureinfo.name2fixturedefs.values()
-        if any(definitions[-1].scope == "module" for definitions in fixtures):
+        if shares_fixtures := any(definitions[-1].scope == "module" for definitions in fixtures):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+        name = item.path.stem if shares_fixtures else item.nodeid
+        is_dealt_out = item.get_closest_marker("serial") and not machine_share.is_own_part(name)
+        (others if is_dealt_out else own).append(item)
+    config.hook.pytest_deselected(items=others)
+    items[:] = own
 
 
 @pytest.hookimpl(wrapper=True)

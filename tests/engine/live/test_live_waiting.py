@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import time
-from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -29,7 +28,6 @@ from gridsieve.system import kernel
 from gridsieve.system.processes import memory_file
 
 A = "isle-0/1"
-ONE_CORE = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
 HOG = "while kill -0 $PPID; do [ -e busy ] || sleep 0.05; done"
 POLICY = """
 import ctypes, os, time
@@ -43,6 +41,11 @@ class Mine(Screened):
         {}
         return super().steer(own, message)
 """
+
+
+def keep_to_one_core():
+    """One of this test's own, which it has not yet been dealt when the file is imported."""
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
 
 
 def policy(folder, code):
@@ -256,7 +259,7 @@ def test_nor_does_a_long_wait_for_a_core(start, write, tmp_path, starved):
     write(scenario(100) + f'[[program]]\nnodes = ["{A}"]\ncommand = ["sh", "-c", "{script}"]\n')
 
     def beside_hogs():  # in the run's own session, so that the kernel gives it no share of its own
-        ONE_CORE()
+        keep_to_one_core()
         for _ in range(3):
             subprocess.Popen(["sh", "-c", HOG], cwd=tmp_path)
 
@@ -411,7 +414,7 @@ def test_code_that_stays_slow_holds_up_other_islands_for_a_second(start, write, 
 @pytest.mark.serial
 def test_code_that_is_too_dear_for_the_cores_is_not_real_time(start, write, tmp_path):
     write(scenario(60))
-    run = start("out", *policy(tmp_path, "burn(0.008)"), preexec_fn=ONE_CORE)
+    run = start("out", *policy(tmp_path, "burn(0.008)"), preexec_fn=keep_to_one_core)
     run.ends(0)
     assert is_whole(run, 60) and not run.manifest["slow_code"]
     assert run.summary["slowdown"] > 1.5 and not run.summary["real_time"]
@@ -504,7 +507,7 @@ def test_work_that_all_nodes_do_in_one_round_costs_no_verdict(start, write, tmp_
     """As at the start or a reinstatement. Each takes under a round, and together they take 18."""
     write(scenario(80, islands=6).replace("round_ms = 20", "round_ms = 80"))
     code = policy(tmp_path, "burn(0.06 * (round == 40))")
-    start("out", *code, *["--slowdown", 1] * strict, preexec_fn=ONE_CORE).ends(0)
+    start("out", *code, *["--slowdown", 1] * strict, preexec_fn=keep_to_one_core).ends(0)
 
 
 @pytest.mark.serial
