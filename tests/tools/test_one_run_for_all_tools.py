@@ -131,4 +131,7 @@ def test_the_report(done):
 
 
 def test_compare_says_whose_figures_lack_the_thinned_rounds(done):
-    assert "only of the rounds that its budget" in gridsieve.compare(done, done, workers=1).words[0]
+    assert (
+        "leave out the rounds that were thinned"
+        in gridsieve.compare(done, done, workers=1).words[0]
+    )

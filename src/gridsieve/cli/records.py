@@ -109,7 +109,7 @@ def compare(
         if out is None:
             raise InputError("--out is missing: the two runs of a scenario need a new folder")
     result = api.compare(source, second, out=out, workers=workers)
-    rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.runs[0].shown]
+    rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.labels]
     table = terminal.table(["", *(run.title for run in result.runs)], rows)
     settled = all(run.status != "inconclusive" for run in result.runs)
     words = Group(table, "", *result.words, "", f"Side by side: {result.page}")

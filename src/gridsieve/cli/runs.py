@@ -135,7 +135,7 @@ def run(
     if watch and machines and machines.is_guest:
         terminal.note("Only host 0 serves the page of --watch.")
         watch = False
-    page = _serve(out, engine, watch_port) if watch else None
+    page = _serve(out, engine, watch_port, host_options) if watch else None
     stop: BaseException | None = None
     judging = click.get_current_context().with_resource(ExitStack())
     bar = RunBar(scenario, engine, fed)
@@ -270,13 +270,20 @@ def _holding(folder: Path, parts: tuple[Path, ...], waits: bool) -> Iterator[Non
         yield
 
 
-def _serve(out: Path, engine: str, port: int) -> "Page":
+def _serve(out: Path, engine: str, port: int, host_options: dict[str, Any]) -> "Page":
     """The page lasts until the command has printed its result."""
     from gridsieve.tools import watch
 
     if engine != "live":
         raise InputError("--watch is for live runs: a virtual one has no clock")
-    recovery = terminal.command_line("gather", out.absolute())
+    gather = terminal.command_line("gather", out.absolute(), options=hosts.for_gather(host_options))
+    recovery = f"To judge what was recorded: {gather}"
+    if "," in (host_options["names"] or ""):
+        stop = terminal.command_line("stop", host_options["data"] or out.absolute())
+        recovery = (
+            "The other hosts may run on. To rejoin them, run the same command again.\n"
+            f"To end them, give this on one of them: {stop}\n{recovery}"
+        )
     page = click.get_current_context().with_resource(watch.serving(out, port, recovery))
     terminal.note(f"Watch at {page.address}")
     return page

@@ -98,7 +98,7 @@ def _rounds_covered(verdict: Verdict) -> Iterator[str]:
 
 def _figures(verdict: Verdict) -> Iterator[str]:
     from gridsieve.judge import words
-    from gridsieve.tools.summary import marks, unserved_kwh
+    from gridsieve.tools.summary import left_out, marks, unserved_kwh
 
     if sentences := marks(verdict):
         yield " ".join(sentences)
@@ -119,8 +119,12 @@ def _figures(verdict: Verdict) -> Iterator[str]:
             "Share of honest converters after start-up: "
             f"up to {harm.share_max:.3f} ({harm.share_max_node})."
         )
+    if (most := harm.hijacked_share_max) is not None:
+        yield f"Share of hijacked converters: up to {most:.3f} ({harm.hijacked_share_max_node})."
     if unserved := unserved_kwh(verdict):
         yield f"Energy not served: {words.kwh(unserved)}."
+    if harm.voltage_min is not None and (gaps := left_out(verdict)):
+        yield f"These figures leave out {gaps}."
     worst = verdict.excursion
     if worst.window_200 is not None and worst.window_50 is not None:
         sent = "" if worst.sent is None else f"{worst.sent:.2g}"

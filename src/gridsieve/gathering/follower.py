@@ -251,7 +251,8 @@ class Follower:
         for promise, first in one.judge.broken().items():
             if (one.number, promise) not in self._told:
                 self._told.add((one.number, promise))
-                yield Broken(first.round, first.node, first.island, promise, first.words)
+                words = f"{first.words} (so far)"  # an incident may go on, and grow worse
+                yield Broken(first.round, first.node, first.island, promise, words)
 
 
 def _is_spoiled(one: JudgePass) -> bool:

@@ -8,7 +8,7 @@ from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOADING
 from gridsieve.judge.terms import CALM, QUIET, Array
-from gridsieve.judge.verdict import PROMISES, Departure
+from gridsieve.judge.verdict import PROMISES, THINNED_WORDS, Departure
 
 _RESTS_ON = {
     "neighbors": ["range", "agreement", "caught"],
@@ -74,7 +74,7 @@ class Coverage:
             name == "plant_rows"
             and chunk.setting.timeline.thinned[chunk.stretch[start - chunk.first]]
         ):
-            words = "these rounds were thinned for the budget of disk"
+            words = THINNED_WORDS
         self._latest[name] = Departure(
             assumption=name, start=start, until=until, promises=_RESTS_ON[name], words=words
         )

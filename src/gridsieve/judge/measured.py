@@ -2,11 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from gridsieve.judge import tables
-from gridsieve.judge.terms import NEVER, TIMELY
+from gridsieve.judge.terms import NEVER, QUIET, TIMELY
 from gridsieve.legacy.faults import FORMER_CAUSES, FULL_SOCKET, faults_of_format_1
 from gridsieve.legacy.folders import unrecorded
 from gridsieve.records.faults import CAUSES, KINDS, THINNED
@@ -76,22 +78,39 @@ def links(scenario: Scenario, wanted: Callable[[str, str], bool]) -> Iterator[tu
 
 
 def words(faults: list[FaultSpan], *kinds: str) -> list[str]:
-    """A line for each span of rounds in which faults of one kind overlap."""
-    spans: dict[tuple[str, str], list[tuple[int, int, set[str]]]] = defaultdict(list)
+    """A line for the nodes that one kind of fault hit over about the same rounds."""
+    spans: dict[tuple[str, str, str], list[list[int]]] = defaultdict(list)
     wanted = (fault for fault in faults if fault.kind in (kinds or _WORDS))
     for fault in sorted(wanted, key=lambda fault: fault.start):
-        own = spans[fault.kind, _CAUSES.get(fault.detail, _WORDS[fault.kind])]
-        overlaps = own and fault.start <= own[-1][1]
-        start, until, nodes = own.pop() if overlaps else (fault.start, fault.until, set())
-        nodes.add(fault.node)
-        own.append((start, max(until, fault.until), nodes))
-    lines = [
-        (start, f"{min(nodes)}{f' and {len(nodes) - 1} more' * (len(nodes) > 1)}", kind, until)
-        for kind, own in spans.items()
-        for start, until, nodes in own
-    ]
-    return [
-        f"{who}: {what} ({kind}) from round {start} "
-        + ("to the end" if until >= NEVER else f"until {until}")
-        for start, who, (kind, what), until in sorted(lines)
-    ]
+        own = spans[fault.kind, _CAUSES.get(fault.detail, _WORDS[fault.kind]), fault.node]
+        if own and fault.start <= own[-1][1]:
+            own[-1][1] = max(own[-1][1], fault.until)
+        else:
+            own.append([fault.start, fault.until])
+    lines: list[_Line] = []
+    each = ((start, until, *key) for key, own in spans.items() for start, until in own)
+    for start, until, kind, what, node in sorted(each):
+        recent = takewhile(lambda line: start - line.start <= QUIET, reversed(lines))  # noqa: B023
+        for line in recent:
+            together = start <= line.until and abs(until - line.until) <= QUIET
+            if together and (line.kind, line.what) == (kind, what):
+                line.until = max(line.until, until)
+                line.nodes.add(node)
+                break
+        else:
+            lines.append(_Line(start, until, kind, what, {node}))
+    return [line.words() for line in lines]
+
+
+@dataclass
+class _Line:
+    start: int
+    until: int
+    kind: str
+    what: str
+    nodes: set[str]
+
+    def words(self) -> str:
+        more = f" and {len(self.nodes) - 1} more" if len(self.nodes) > 1 else ""
+        end = "to the end" if self.until >= NEVER else f"until {self.until}"
+        return f"{min(self.nodes)}{more}: {self.what} ({self.kind}) from round {self.start} {end}"

@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 FORMAT: Final = 2
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
+THINNED_WORDS: Final = "these rounds were thinned for the budget of disk"  # of a `Departure`
 _EXIT_CODES: Final = {"broken": 1, "inconclusive": 3, "failed": 4}  # the gravest first
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
@@ -91,6 +92,10 @@ class Departure(Struct, kw_only=True):
     promises: list[str]  # those that rest on it
     words: str
 
+    @property
+    def thinned(self) -> bool:
+        return self.words == THINNED_WORDS
+
 
 class Spread(Struct, kw_only=True):
     """Percentiles of a time; None if there was nothing to count."""
@@ -118,14 +123,16 @@ class Excursion(Struct, kw_only=True):
 
 
 class Harm(Struct, kw_only=True):
-    """The extremes after start-up, per unit: of every bus, and of every honest converter."""
+    """The extremes after start-up, per unit: of every bus, and of every converter."""
 
     voltage_min: float | None = None
     voltage_max: float | None = None
-    share_max: float | None = None  # by magnitude
+    share_max: float | None = None  # by magnitude, of the honest ones
+    hijacked_share_max: float | None = None  # of the others, on which `safe` does not bear
     voltage_min_bus: str = ""
     voltage_max_bus: str = ""
     share_max_node: str = ""
+    hijacked_share_max_node: str = ""
     unsafe_rounds: int | None = None  # island-rounds in which anything was outside `[limits]`
 
 

@@ -74,6 +74,24 @@ def rounds_covered(promise: str, margin: Margin) -> str:
     }.get(promise, "")
 
 
+def left_out(verdict: Verdict) -> str:
+    """What the extremes and the energies lack, in words. Empty if they cover the whole run."""
+    gaps = [
+        left
+        for island in verdict.islands
+        for left in island.assumptions_left
+        if left.assumption == "plant_rows"
+    ]
+    parts = []
+    if any(gap.thinned for gap in gaps):
+        parts.append("the rounds that were thinned for the budget of disk")
+    if verdict.hosts_lost or not all(gap.thinned for gap in gaps):
+        parts.append("the rounds that a plant did not run or record")
+    if verdict.islands_not_run:
+        parts.append(f"{counted(len(verdict.islands_not_run), 'island')} that never ran")
+    return ", and ".join(parts)
+
+
 def headline(verdict: Verdict) -> str:
     broken = [name for name, status in verdict.promises.items() if status == "broken"]
     held = list(verdict.promises.values()).count("held")

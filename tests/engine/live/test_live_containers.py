@@ -1,5 +1,7 @@
 """A live run needs nothing of the kernel that an ordinary container lacks."""
 
+import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -7,6 +9,8 @@ from pathlib import Path
 import pytest
 from live_rigs import scenario
 
+from gridsieve.engine.live import limits
+from gridsieve.errors import InputError
 from gridsieve.system import cgroups
 
 
@@ -54,3 +58,29 @@ def test_a_cpu_quota_is_found_in_any_order_of_its_controllers(
     monkeypatch.setattr(cgroups, "_CGROUPS", tmp_path)
     monkeypatch.setattr(cgroups, "_OWN", tmp_path / "own")
     assert cgroups.cores() == 0.5
+
+
+@pytest.mark.parametrize("own", ["0::/job\n", "4:cpu,pids,memory:/job\n", "", None])
+@pytest.mark.parametrize("text", ["", "\n"])
+def test_a_control_group_that_states_nothing_sets_no_limit(monkeypatch, tmp_path, own, text):
+    if own is not None:
+        (tmp_path / "own").write_text(own)
+    for group in (tmp_path / "job", tmp_path / "cpu,pids,memory/job"):
+        group.mkdir(parents=True)
+        for name in ("cpu.max", "cpu.cfs_quota_us", "pids.max", "memory.max"):
+            (group / name).write_text(text)
+        for name in ("cpu.cfs_period_us", "pids.current"):
+            (group / name).write_text("100000\n")
+    monkeypatch.setattr(cgroups, "_CGROUPS", tmp_path)
+    monkeypatch.setattr(cgroups, "_OWN", tmp_path / "own")
+    assert cgroups.cores() == len(os.sched_getaffinity(0))
+    assert limits.check(4, 4, tmp_path, 0) > 0
+
+
+def test_a_file_system_that_states_no_size_is_not_full(monkeypatch, tmp_path):
+    usage = shutil.disk_usage(tmp_path)._replace(used=0, free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(total=0))
+    assert limits.check(4, 4, tmp_path, 10**9) > 0
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with pytest.raises(InputError, match="0 KiB is free"):
+        limits.check(4, 4, tmp_path, 10**9)

@@ -67,7 +67,9 @@ def test_the_processes_that_stand_ready_for_restarts_are_counted(monkeypatch, tm
 def test_a_host_that_rejoins_needs_room_for_the_logs_that_it_lacks(monkeypatch, tmp_path, head):
     model = scenarios.loads(head + scenario(100_000, islands=2))
     part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
-    monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: SimpleNamespace(free=2 << 20))
+    monkeypatch.setattr(
+        limits.shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=2 << 20)
+    )
     with pytest.raises(InputError, match="2,048 KiB is free"):
         part.check_limits(rejoining_at=99_000)
     (kept := tmp_path / "log").write_bytes(bytes(8 * 99_000 * sizes.LOG_BYTES))
@@ -100,7 +102,9 @@ def test_the_room_for_links_between_hosts_is_counted(monkeypatch, tmp_path):
     islands = [{"name": name, "controllers": 16, "degree": 6} for name in "ab"]
     model = scenarios.from_dict({"rounds": 5000, "island": islands})
     hosts = {"host": 1, "names": NAMES[:2], "addresses": NAMES[:2]}
-    monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: SimpleNamespace(free=9_000_000))
+    monkeypatch.setattr(
+        limits.shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=9_000_000)
+    )
     Part(model, tmp_path, **hosts).check_limits(None)
     with pytest.raises(InputError, match="is free"):
         Part(model, tmp_path, spread=True, **hosts).check_limits(None)
@@ -109,7 +113,7 @@ def test_the_room_for_links_between_hosts_is_counted(monkeypatch, tmp_path):
 def test_what_a_host_holds_when_it_rejoins_is_part_of_its_budget(monkeypatch, tmp_path):
     model = scenarios.loads("disk_budget_gb = 0.002\n" + scenario(200_000, islands=2))
     part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
-    disk = SimpleNamespace(free=3_000_000)
+    disk = SimpleNamespace(total=1 << 40, free=3_000_000)
     monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: disk)
     part.check_limits(None)
     disk.free -= (kept := tmp_path / "log").write_bytes(bytes(1_100_000))

@@ -201,7 +201,10 @@ def test_rounds_that_one_run_lost_are_left_out(tmp_path):
     manifest.write(lost)
     found = gridsieve.compare(whole, lost, out=tmp_path / "out")
     assert (found.added_unsafe_s, found.broken) == (0, [])
-    assert found.notes == ["Left out: 150 rounds of isle that a run lacks."]
+    assert found.notes == [
+        f"The figures of {lost} leave out the rounds that a plant did not run or record.",
+        "Left out: 150 rounds of isle that a run lacks.",
+    ]
 
 
 def test_a_promise_that_broke_while_the_other_run_was_away_still_counts(tmp_path):

@@ -14,9 +14,11 @@ from playwright.sync_api import expect
 from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
 from gridsieve import api
+from gridsieve.judge import measured
 from gridsieve.runfolder import manifest
 from gridsieve.scenario import extended, read_event
 from gridsieve.tools import watch
+from gridsieve.tools.compare import twins
 from gridsieve.tools.report import history
 
 SURGE = {"at": 220, "do": "load", "island": "isle", "count": 6, "scale": 2.6}
@@ -241,7 +243,9 @@ def test_a_damaged_run_gets_no_figures(attacked, tmp_path, lost):
 
 
 def test_extremes_say_when_they_were_taken_and_that_a_current_has_no_sign(attacked):
-    assert re.search(r"greatest share after start-up, \S+ \S+ A in or out", words_of(attacked))
+    assert re.search(
+        r"greatest honest share after start-up, \S+ \S+ A in or out", words_of(attacked)
+    )
 
 
 def test_every_broken_island_lists_its_broken_promises(tmp_path):
@@ -399,3 +403,110 @@ def test_a_page_of_a_chosen_island_does_not_call_it_the_most_troubled(attacked, 
     shell("report", folder, "--island", "calm")
     page = " ".join((folder / "report.html").read_text().split())
     assert "the figures of 1 of the 2 islands. The tiles have the most troubled first" in page
+
+
+def test_a_swing_within_one_round_is_drawn_to_the_verdicts_extremes(tmp_path, visit):
+    stiff = {"dynamics": True, "voltage_loop_hz": 40, "integral_hz": 35}
+    isle = {"name": "a", "controllers": 16, "load": 0.8}
+    drop = {"at": 250, "do": "load", "island": "a", "scale": 0.1}
+    result = run(tmp_path / "r", drop, islands=[isle], converters=stiff)
+    harm, data = result.verdict.harm, result.figure("grid").spec["datasets"]
+    assert harm.voltage_max > result.frame("plant").voltage.max() + 0.01
+    for quantity, most in (("voltage", harm.voltage_max), ("share", harm.share_max)):
+        tops = [
+            top
+            for row in data[quantity] + data[f"{quantity}_bands"]
+            for round, top in zip(row["round"], row.get("high") or row["value"], strict=True)
+            if round >= 200
+        ]
+        assert np.nanmax(tops) == pytest.approx(most, abs=0.005)
+    page = visit(result.report())
+    page.locator("#incidents a").first.click()
+    volts = f"to {harm.voltage_max * 380:.1f} V"
+    expect(page.locator(".side output")).to_contain_text(volts)
+
+
+def test_the_greatest_share_of_a_hijacked_converter_is_in_each_headline(shell):
+    drive = {"at": 250, "do": "hijack", "nodes": [LIAR], "attack": "drive"}
+    result = run(shell.folder / "r", drive | {"options": {"setpoint": 1.1}}, rounds=400)
+    shares = result.frame("plant").query("round >= 200").groupby("node").share.max()
+    assert shares[LIAR] > shares.drop(LIAR).max() + 0.5
+    assert f"greatest hijacked share after start-up, {shares[LIAR]:.1%}" in words_of(result)
+    assert f"hijacked converters: up to {shares[LIAR]:.3f}" in shell("verify", "r").stdout
+    for runs in (["r"], [f"c/{twins.FOLDERS[1]}", "r"]):
+        said = shell("compare", *runs, "--out", "c" * len(runs)).stdout
+        assert re.search(rf"greatest hijacked share .*\({shares[LIAR]:.1%}\)", said)
+        assert "greatest honest share" in said
+
+
+def test_a_thinned_run_says_so_and_is_no_worry(tmp_path):
+    isle = [island(buses="abcd")]
+    result = run(tmp_path / "r", rounds=16_000, islands=isle, disk_budget_gb=1e-4)
+    words, (gap, *_) = words_of(result), result.verdict.islands[0].assumptions_left
+    assert "These figures leave out the rounds that were thinned" in words
+    assert "This run was thinned" in words and "extremes of all rounds" not in words
+    assert "isle undisturbed" in words
+    drawn = result.figure("grid")
+    assert drawn.spec["datasets"]["blank"][0] == {
+        "round": gap.start,
+        "until": gap.until,
+        "label": "thinned",
+    }
+    assert ">thinned<" in drawn.save(tmp_path / "grid.svg").read_text()
+
+
+def test_each_batterys_charge_is_drawn(tmp_path, attacked):
+    isle = island()
+    for bus, soc in zip(isle["buses"], (0.9, 0.4), strict=False):
+        bus |= {"capacity_kwh": 0.1, "initial_soc": soc}
+    result = run(tmp_path / "r", islands=[isle])
+    drawn, charge = result.figure("grid"), result.frame("equipment").set_index(["bus", "round"]).soc
+    lines = drawn.spec["datasets"]["charge"]
+    assert [line["node"] for line in lines] == ["isle/a", "isle/b"]
+    for line in lines:
+        shown = np.interp(np.arange(300), line["round"], line["value"])
+        np.testing.assert_allclose(shown, charge[line["node"]], atol=0.01)
+        assert shown[-1] < shown[0] - 0.1
+    assert "Charge of the batteries" in drawn.save(tmp_path / "grid.svg").read_text()
+    assert "Charge" not in str(attacked.figure("grid").spec)
+
+
+def test_hosts_that_were_lost_at_different_times_get_a_line_each():
+    lost = [
+        measured.FaultSpan("lost", start + node, measured.NEVER, f"{name}/{node}")
+        for name, start in (("a", 500), ("b", 2000))
+        for node in range(3)
+    ]
+    first, second = measured.words(lost)
+    assert first.startswith("a/0 and 2 more") and first.endswith("from round 500 to the end")
+    assert second.startswith("b/0 and 2 more") and second.endswith("from round 2000 to the end")
+
+
+def test_figures_with_rounds_missing_do_not_claim_all_rounds(attacked, shell):
+    folder = copy(attacked, shell.folder)
+    lost = {"round": 250, "until": None, "kind": "lost", "detail": ""}
+    nodes = [lost | {"node": f"calm/{bus}"} for bus in "abcdef"]
+    edit_table(folder / "faults.parquet", lambda rows: [*rows, *nodes])
+    for table in ("plant", "rounds"):
+        for file in manifest.table_files(folder / f"{table}.parquet"):
+            edit_table(
+                file, lambda rows: [r for r in rows if r["round"] < 250 or "isle" in r["node"]]
+            )
+    manifest.write(folder)
+    result, gap = api.open_run(folder), "These figures leave out the rounds that a plant did not"
+    assert gap in words_of(result) and "extremes of all rounds" not in words_of(result)
+    assert gap in shell("verify", folder, expect=result.verdict.exit_code).stdout
+    blank = result.figure("grid", island="calm").spec["datasets"]["blank"]
+    assert blank == [{"round": 250, "until": 300, "label": "no records"}]
+
+
+def test_a_phone_shows_the_break_at_once_and_the_whole_key(tmp_path, visit):
+    isle = island(buses=[f"the_battery_at_the_far_pier_{number}" for number in range(6)])
+    page = visit(run(tmp_path / "r", SURGE, islands=[isle]).report())
+    page.set_viewport_size({"width": 390, "height": 700})
+    page.reload()
+    page.wait_for_selector("#viewer[data-island]")
+    box = page.locator("#first-break").bounding_box()
+    assert box["y"] + box["height"] < 700
+    drawn, room = (page.locator(part).bounding_box()["width"] for part in ("canvas", ".plots"))
+    assert drawn <= room + 1

@@ -89,3 +89,15 @@ def test_the_feed_has_the_first_failure_of_each_promise_on_each_island():
     view.take([Segment(SegmentKey(0, 0, 0), 100, observations=found)])
     told = [(one.node, one.words.split()[0]) for one in view.news("i-0", "")["items"]]
     assert told == [(one.node, one.promise) for one in found]
+
+
+def test_lines_stand_still_while_the_cells_overtake_each_other():
+    view = started(Cell([0]), Cell([1]))
+    loads = [Event(at=110, do="load", nodes=[f"{name}/1"], scale=1.1) for name in "ij"]
+    orders = [Injected(id=EventId(1, 0, at), event=event) for at, event in enumerate(loads)]
+    view.take([Segment(SegmentKey(host, 0, 1), 120, injected=orders) for host in (0, 1)])
+    seen = set()
+    for step in range(2, 10):
+        view.take([Segment(SegmentKey(step % 2, 0, step), 100 + 15 * step)], {0, 1})
+        seen.add(tuple(item.node for item in view.news("i", "")["items"]))
+    assert [len(order) for order in seen] == [2]

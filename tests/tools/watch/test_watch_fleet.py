@@ -11,6 +11,7 @@ import pytest
 import gridsieve
 from gridsieve.engine.live.glances import Glance, Glancer, Ran
 from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.judge.verdict import Violation
 from gridsieve.records import log
 from gridsieve.records.info import Cell
 from gridsieve.records.observations import Behind, Broken
@@ -238,7 +239,7 @@ def test_a_hosts_breaks_and_marks_wait_for_its_backup_or_the_verdict(fate):
     fleet.take([second])
     if fate != "backed up":
         assert not shown()
-        fleet.settle()
+        fleet.settle([("i", "caught", None)] if fate == "judged" else [])
     fleet.take([Segment(SegmentKey(0, 200, 0), 200, follows=60)])
     fleet.take([Segment(SegmentKey(0, 200, 1), 210, backed_up=200)])
     assert shown() == (set() if fate == "lost" else {"incident", "hijacked"})
@@ -290,3 +291,63 @@ def test_an_isolation_does_not_hide_that_the_rest_is_down(monkeypatch):
     lie = {"at": 20, "do": "hijack", "nodes": ["i/1"], "attack": "constant", "share": 0.0}
     crash = {"at": 100, "do": "crash", "nodes": ["i/0", "i/2", "i/3"]}
     assert news_of(monkeypatch, lie, crash)["tiles"][0].words == "1 isolated, 3 silent"
+
+
+def test_the_page_has_the_verdicts_extremes_within_a_round(monkeypatch):
+    frames, encode = [], log.encode
+    monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
+    scenario = {
+        "rounds": 300,
+        "converters": {"dynamics": True, "voltage_loop_hz": 40, "integral_hz": 35},
+        "island": [{"name": "i", "controllers": 16, "load": 0.8}],
+        "event": [{"at": 250, "do": "load", "island": "i", "scale": 0.1}],
+    }
+    run = gridsieve.run(scenario, engine="virtual", workers=1)
+    fleet = FleetView(run.scenario)
+    fleet.take([log.decode(frame) for frame in frames])
+    news = fleet.news("i", "")
+    told = {(one.node, one.words) for one in news["items"] if one.kind == "incident"}
+    assert told and told == {
+        (
+            one.node,
+            f"past its limit for {one.seconds:.2f} s, at worst {one.volts:.1f} V ({one.worst:.0%})",
+        )
+        for one in run.verdict.incidents
+    }
+    tops = [np.nanmax(band["high"]) for band in news["island"]["rows"]["voltage_bands"]]
+    assert max(tops) == pytest.approx(run.verdict.harm.voltage_max, abs=1e-3)
+
+
+def test_a_break_stays_on_its_tile_and_ends_in_the_verdicts_words():
+    fleet = FleetView(from_dict(SCENARIO | {"event": []}))
+    early = [Broken(70, "i/2", "i", promise, "for 1.51 s (so far)") for promise in ("safe", "hold")]
+    fleet.take([Segment(SegmentKey(0, 0, 0), 90, observations=early)])
+    news = fleet.news("i", "")
+    assert (news["tiles"][0].tone, news["tiles"][0].words) == ("broken", "broke safe, hold")
+    assert news["unsafe"] == 0
+    final = Violation(island="i", node="i/2", round=70, clause="", words="for 8.1 s")
+    fleet.settle([("i", "safe", final)])
+    news = fleet.news("i", "")
+    assert [item.words for item in news["items"]] == ["safe is broken: for 8.1 s"]
+    assert news["tiles"][0].words == "broke safe"
+
+
+def test_a_hijack_of_a_node_whose_host_is_gone_is_not_drawn(monkeypatch):
+    def silence(segment):
+        for rows in segment.rows:
+            if rows.node == 1:
+                rows.data = rows.data[: max(30 - rows.first_round, 0) * ROW_SIZE]
+
+    drawn = news_of(monkeypatch, HIJACK, spoil=silence)["island"]["rows"]
+    assert [event["cause"] for event in drawn["events"]] == ["down"]
+    assert {line["health"] for line in drawn["voltage"]} == {"healthy"}
+
+
+def test_an_isolation_that_is_reloaded_keeps_its_round(monkeypatch):
+    before = fleet_of(monkeypatch, HIJACK).island_of("i/1").held_of("i/1")
+    restart = {"at": 100, "until": 300, "do": "crash", "nodes": OTHERS}
+    assert "hijacked since round 5" in before[0]
+    assert fleet_of(monkeypatch, HIJACK, restart).island_of("i/1").held_of("i/1") == before
+    clean = {"at": 150, "do": "reinstate", "nodes": ["i/1"]}
+    again = fleet_of(monkeypatch, HIJACK | {"until": 150}, clean, HIJACK | {"at": 300})
+    assert "hijacked since round 30" in again.island_of("i/1").held_of("i/1")[0]

@@ -86,6 +86,10 @@ def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(shell, br
                 return island["name"] == "i-1" and len(island["rows"]["voltage"]) >= 5
 
             page.wait_for_event("response", has_curves)
+            page.locator("#feed .hijacked").click()
+            expect(page.locator("dialog pre")).to_contain_text("The proof was redone")
+            said = shell("explain", "r", "i-1/2", expect=3).stdout
+            assert "are on other hosts" in said and "by 0 of" not in said
         finally:
             process.terminate()  # a kill would leave the other hosts running
             process.wait(60)
@@ -107,7 +111,13 @@ def test_an_injection_names_the_hosts_that_did_not_answer(shell, monkeypatch):
         with closing(HTTPConnection(place.netloc, timeout=30)) as connection:
             token = {"Authorization": f"Bearer {place.fragment}"}
             connection.request("POST", "/inject", HIJACK % "offset", token)
-            said = connection.getresponse().read().decode()
+            answer = connection.getresponse()
+            said = answer.read().decode()
+            connection.request("GET", "/news", headers=token)
+            advice = json.load(connection.getresponse())["recovery"]
+    assert answer.status == 202  # which the page shows as a warning
+    assert "may run on" in advice and "gridsieve stop" in advice
+    assert f"gather {shell.folder / 'r'} --hosts {hosts[1]} " in advice
     assert said.startswith("hijack in round") and said.endswith("that did not answer: 1")
 
 

@@ -110,7 +110,7 @@ class Cluster(Peers):
         self._backup: Backup | None = None
         self._handover: Handover | None = None
         self._news = Newsroom()
-        self._glancer = Glancer(part.scenario)
+        self._glancer = Glancer(part.scenario, part.folder)
         self._ended = self._closed = self._listens = self._is_spare = False
 
     def join(self, held: HostLog, dispatcher: Dispatcher, interrupts: Interrupts) -> Joined:

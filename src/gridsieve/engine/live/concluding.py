@@ -1,10 +1,10 @@
 """Give the verdict on a run that has ended, and decide whether its logs come to this host."""
 
-import shutil
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
+from gridsieve.engine.live import limits
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering import absent
@@ -58,6 +58,6 @@ def fit_to_disk(
     needed += controllers * sizes.STORE_BYTES
     needed -= sum(path.stat().st_size for path in log.files(out))
     disk = next(one for one in (out, *out.absolute().parents) if one.exists())
-    if verdicts.islands is None and len(info.hosts) > 1 and needed > shutil.disk_usage(disk).free:
+    if verdicts.islands is None and len(info.hosts) > 1 and needed > limits.free_bytes(disk):
         note("this disk has no room for all hosts' logs and their tables")
         verdicts.islands = []

@@ -6,18 +6,21 @@ Only for the islands that are being drawn do the plant's rows come too.
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, json
 from msgspec.structs import replace
 
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.records import log
 from gridsieve.records.observations import Behind, Broken
-from gridsieve.records.raw import PLANT_COLUMNS, ROW_SIZE, plant_size
+from gridsieve.records.raw import PEAK_COLUMNS, PLANT_COLUMNS, ROW_SIZE, plant_size
 from gridsieve.records.segment import AFTER_THE_END, PLANT, Rows, Segment, SegmentKey, Start
+from gridsieve.records.store import FILE_NAME
 from gridsieve.scenario.model import Island, Scenario, Settings
 
 WINDOW_ROUNDS: Final = 1500  # that the charts show
@@ -41,7 +44,7 @@ class Excursion(Struct, array_like=True):
 
     island: int
     quantity: str
-    bus: int
+    bus: int  # in ``Island.bus_order``
     first: int
     until: int
     rounds: int
@@ -49,7 +52,7 @@ class Excursion(Struct, array_like=True):
 
 
 class Glance(Segment):
-    """Of a segment's own fields, it has only what tells how its cell gets on."""
+    """Of a segment's own fields, it has only what tells how its cell gets on, and proofs."""
 
     ran: list[Ran] = field(default_factory=list)
     excursions: list[Excursion] = field(default_factory=list)
@@ -62,11 +65,26 @@ def limits(settings: Settings) -> dict[str, tuple[float, float]]:
 
 
 def columns(island: Island) -> dict[str, Array]:
-    """By quantity, where a row of the plant has it for each bus."""
-    count = island.size
+    """By quantity, where a row of the plant has each bus's value, and then with dynamics its least
+    and its greatest within the round. The buses are those of ``Island.bus_order``."""
+    count, buses, converters = island.size, len(island.buses), np.arange(len(island.converters))
     plain = 1 + len(PLANT_COLUMNS) * count + np.arange(len(island.plain_buses))
-    share = 1 + PLANT_COLUMNS.index("share") * count
-    return {"voltage": np.r_[1 : 1 + count, plain], "share": np.r_[share : share + count]}
+    found = {
+        "voltage": [np.r_[1 + converters, plain]],
+        "share": [1 + PLANT_COLUMNS.index("share") * count + converters],
+    }
+    if island.dynamics:
+        peaks = 1 + len(PLANT_COLUMNS) * count + len(plain)
+        for number, name in enumerate(PEAK_COLUMNS):
+            own = found[name.partition("_")[0]]
+            own.append(peaks + number * buses + np.arange(len(own[0])))
+    return {quantity: np.stack(own) for quantity, own in found.items()}
+
+
+def extremes(rows: Array, columns: Array) -> tuple[Array, Array]:
+    """By row and bus, the least and the greatest value within the round, as the judge has them."""
+    values = rows[:, columns]
+    return np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
 
 
 def plant_rows(island: Island, data: bytes) -> Array:
@@ -76,7 +94,10 @@ def plant_rows(island: Island, data: bytes) -> Array:
 
 
 class Glancer:
-    def __init__(self, scenario: Scenario) -> None:
+    """``folder`` has the stores of this host's controllers, if the page's host lacks them."""
+
+    def __init__(self, scenario: Scenario, folder: Path | None = None) -> None:
+        self._folder = folder
         self._islands, self._limits = scenario.islands, limits(scenario)
         self._columns: dict[int, dict[str, Array]] = {}
 
@@ -90,6 +111,7 @@ class Glancer:
             found.start = Start(engine=start.engine, hosts=hosts, cells=start.cells)
         for island, lines in segment.notes:
             found.marks += [(island, note) for note in _VERDICT_NOTE.findall(lines)]
+        found.stores = list(self._proofs(found.marks))
         nodes = defaultdict(list)
         for rows in segment.rows:
             if rows.node == PLANT:
@@ -108,18 +130,30 @@ class Glancer:
         rows = list(_newest_of_plants(held, last.host, drawn)) if drawn else []
         return [Glance(last, rows=rows[::-1])] * bool(rows) + found
 
+    def _proofs(self, marks: list[tuple[int, bytes]]) -> Iterator[tuple[int, int, bytes]]:
+        """The store of each node that has isolated another. It synced the proof before that."""
+        if self._folder is None:
+            return
+        notes = ((island, json.decode(note)) for island, note in marks if b'"hijacked"' in note)
+        for island, observer in sorted({(island, note[1]) for island, note in notes}):
+            name = self._islands[island].nodes[observer]
+            with suppress(OSError):  # that disk was lost since
+                yield island, observer, (self._folder / "state" / name / FILE_NAME).read_bytes()
+
     def _excursions(self, rows: Rows) -> Iterator[Excursion]:
         number, island = rows.island, self._islands[rows.island]
         if number not in self._columns:
             self._columns[number] = columns(island)
         block = plant_rows(island, rows.data)
         for quantity, (low, high) in self._limits.items():
-            values = block[:, self._columns[number][quantity]]
-            outside = ((values < low) | (values > high)) & (block[:, :1] > QUIET)
+            least, most = extremes(block, self._columns[number][quantity])
+            outside = ((least < low) | (most > high)) & (block[:, :1] > QUIET)
             for bus in np.flatnonzero(outside.any(axis=0)).tolist():
-                ends, own = block[outside[:, bus], 0], values[outside[:, bus], bus]
+                own = outside[:, bus]
+                ends = block[own, 0]
                 span = int(ends[0]) - 1, int(ends[-1]), len(ends)
-                yield Excursion(number, quantity, bus, *span, (float(own.min()), float(own.max())))
+                worst = float(least[own, bus].min()), float(most[own, bus].max())
+                yield Excursion(number, quantity, bus, *span, worst)
 
 
 def _spans(rows: Rows) -> list[tuple[int, int]]:

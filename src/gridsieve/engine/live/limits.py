@@ -62,13 +62,19 @@ def check(
             f"this run needs about {_size(needed)} of memory, and {_size(memory)} is available. "
             + advice
         )
-    free = shutil.disk_usage(folder).free
+    free = free_bytes(folder)
     if free < disk_bytes:
         raise InputError(
             f"{folder}: the records need about {_size(disk_bytes)}, and {_size(free)} is free. "
             "Make room, choose a folder on another disk, or run fewer --rounds"
         )
     return spares + min(slack, room - threads) / 2
+
+
+def free_bytes(folder: Path) -> float:
+    """A file system that states no size, as some FUSE mounts do, is not full."""
+    usage = shutil.disk_usage(folder)
+    return usage.free if usage.total else math.inf
 
 
 def check_address_space(islands: int) -> None:

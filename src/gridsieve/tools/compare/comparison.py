@@ -26,7 +26,7 @@ from gridsieve.tools.grammar import counted
 from gridsieve.tools.output import whole_or_none
 from gridsieve.tools.report import fleet, page
 from gridsieve.tools.report.section import Drawing
-from gridsieve.tools.summary import count_liars, headline, unserved_kwh
+from gridsieve.tools.summary import count_liars, headline, left_out, unserved_kwh
 
 _UNJUDGED: Final = "not judged, as that begins after start-up"
 _TWINS: Final = ["with the attacks", "without them"]
@@ -55,6 +55,11 @@ class Comparison(Struct, kw_only=True):
     current: Shift
     islands: list[IslandShifts]  # the most different first
     notes: list[str] = []  # what else differs. The figures above are of the rounds that both ran
+
+    @property
+    def labels(self) -> list[str]:
+        """Of the table's rows. A run without a hijack lacks one."""
+        return list(dict.fromkeys(label for run in self.runs for label in run.shown))
 
     @property
     def words(self) -> list[str]:
@@ -166,9 +171,9 @@ def _lengths(runs: list[api.Run], pairs: list[tuple[Case, Case]]) -> list[str]:
         if one.rounds != other.rounds
     ][:1]
     notes += [
-        f"The figures of {run.folder} are only of the rounds that its budget of disk kept."
+        f"The figures of {run.folder} leave out {gaps}."
         for run in runs
-        if run.verdict.verifiable < 1 and run.verdict.engine == "virtual"
+        if (gaps := left_out(run.verdict))
     ]
     if missing := len(ran) - len(pairs):
         notes.append(f"Left out: {counted(missing, 'island')} that only one of them ran.")

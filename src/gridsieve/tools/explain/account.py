@@ -1,7 +1,7 @@
 """The whole account of one node, as data and as text."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -91,18 +91,22 @@ class Explanation(Struct, kw_only=True):
         return 1 if self.problems else 3 if self.unfinished or self.damaged else 0
 
 
-def explain(folder: Path | str, node: str) -> Explanation:
+def explain(
+    folder: Path | str, node: str, sent_stores: Mapping[str, bytes] | None = None
+) -> Explanation:
     """The account of one node. While a run goes on, it is what the stores hold so far."""
     folder = Path(folder)
     if _is_unfinished(folder):
         with suppress(FileNotFoundError):  # the run may end at any moment, and its logs then go
-            so_far = _explain(folder, node, True)
+            so_far = _explain(folder, node, True, sent_stores or {})
             if _is_unfinished(folder):
                 return so_far
-    return _explain(folder, node, _is_unfinished(folder))
+    return _explain(folder, node, _is_unfinished(folder), sent_stores or {})
 
 
-def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
+def _explain(
+    folder: Path, node: str, unfinished: bool, sent_stores: Mapping[str, bytes]
+) -> Explanation:
     flaws = manifest.damage(folder) if folder.is_dir() else []
     archive = _open(folder, flaws)
     homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
@@ -114,6 +118,7 @@ def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
     if unfinished:
         history = History(Outlines.of(log.index([folder]).values()))
         archived = _scheduled(archived, history.as_run(archive.scenario))
+        archived.sent_stores = sent_stores
     note = next(map(str, flaws), "the run has only just ended") if unfinished else None
     island = archived.island
     names = island.nodes
@@ -142,8 +147,11 @@ def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
     events = archived.hits.get(node, [])
     blind = bool(archived.problems)  # a table that the account rests on is damaged
     intact = not (charges.problems or charges.unseen or blind)
+    away = [
+        name for name in views if not (name in sent_stores or (folder / "state" / name).exists())
+    ]
     sections = (
-        _so_far(node, charges, note) if note else _headline(node, charges, len(views), blind),
+        _so_far(node, charges, note, away) if note else _headline(node, charges, len(views), blind),
         *map(_isolation, charges.isolations),
         charges.orders(node),
         *map(_doubt, doubts),
@@ -221,10 +229,16 @@ def _doubt(doubt: Doubt) -> Iterator[str]:
     yield from (f"  {sentence}" for sentence in doubt.words)
 
 
-def _so_far(node: str, charges: Charges, note: str) -> Iterator[str]:
+def _so_far(node: str, charges: Charges, note: str, away: list[str]) -> Iterator[str]:
     yield f"{note[:1].upper()}{note[1:]}" if note.startswith("the ") else note
     observers = {each.observer for each in charges.isolations if not each.hijacked_observer}
-    yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
+    if observers or not away:
+        yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
+    if unknown := [name for name in away if name not in observers]:
+        yield (
+            f"The stores of its neighbors {', '.join(unknown)} are on other hosts until the run "
+            "ends, so this does not show whether they have isolated it."
+        )
 
 
 def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Iterator[str]:

@@ -374,7 +374,8 @@ class Audit:
         path = self._archived.folder / "state" / name / store.FILE_NAME
         self._written[node] = {}
         try:
-            image = path.read_bytes() if path.exists() else b""
+            sent = self._archived.sent_stores.get(name, b"")
+            image = path.read_bytes() if path.exists() else sent
             contents = store.parse(image)
         except (InputError, OSError) as error:
             return StoredRecords({}, [], [f"The store of {name} cannot be read: {error}."])

@@ -44,12 +44,14 @@ def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
         for island in islands
         for point, amperes in zip(island.points, rated_amperes(island), strict=True)
     }
+    hijacked = harm.hijacked_share_max_node, harm.hijacked_share_max
     return [
         Extreme(what, bus, value, f"{value * bases[bus][unit]:.1f} {unit}{way}")
         for what, bus, value, unit, way in (
             ("lowest voltage", harm.voltage_min_bus, harm.voltage_min, "V", ""),
             ("highest voltage", harm.voltage_max_bus, harm.voltage_max, "V", ""),
-            ("greatest share", harm.share_max_node, harm.share_max, "A", " in or out"),
+            ("greatest honest share", harm.share_max_node, harm.share_max, "A", " in or out"),
+            ("greatest hijacked share", *hijacked, "A", " in or out"),
         )
         if value is not None and bus in bases
     ]
@@ -61,20 +63,22 @@ def standing(
     kinds = {name: {hit.do for hit in own} - {"load", "reinstate"} for name, own in hits.items()}
     dots = [_dot(kinds.get(node, set())) for node in nodes]
     converters = island.energy.converters.values() if island.energy else ()
-    worries = [
-        *[counted(island.false_isolations, "false isolation")] * (island.false_isolations > 0),
-        *[counted(island.false_alarms, "false alarm")] * (island.false_alarms > 0),
-        *[f"{counted(count.uncaught, 'liar')} not isolated"] * (count.uncaught > 0),
-        *[f"{counted(count.out_of_reach, 'liar')} out of reach"] * (count.out_of_reach > 0),
-        *["passed a limit"] * bool(island.harm.unsafe_rounds),
-        *["off the common share"] * any(one.off_share_hours for one in converters),
-        *["outside the assumptions"] * bool(island.assumptions_left),
-    ]
+    signs = {
+        counted(island.false_isolations, "false isolation"): island.false_isolations,
+        counted(island.false_alarms, "false alarm"): island.false_alarms,
+        f"{counted(count.uncaught, 'liar')} not isolated": count.uncaught,
+        f"{counted(count.out_of_reach, 'liar')} out of reach": count.out_of_reach,
+        "passed a limit": island.harm.unsafe_rounds,
+        "off the common share": any(one.off_share_hours for one in converters),
+        "outside the assumptions": not all(left.thinned for left in island.assumptions_left),
+    }
+    worries = [words for words, shows in signs.items() if shows]
     if island.status == "broken":
         broken = [name for name, status in island.promises.items() if status == "broken"]
         return Badge("broken", f"broke {', '.join(broken)}", dots)
     if island.status == "inconclusive":
-        return Badge("inconclusive", ", ".join(["inconclusive", *worries * (not damaged)]), dots)
+        words = ["inconclusive"] if damaged else ["inconclusive", *worries]
+        return Badge("inconclusive", ", ".join(words), dots)
     isolated = [f"{counted(count.isolated, 'liar')} isolated"] if count.isolated else []
     if worries or isolated:
         return Badge("warned" if worries else "attacked", ", ".join(worries + isolated), dots)

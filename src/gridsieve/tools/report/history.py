@@ -25,6 +25,7 @@ _MOST_SPANS: Final = 2000
 _STEPS: Final = 200  # a line is right to one such part of its chart's height
 _WILD: Final = 1e6  # per unit; no scale goes further
 _SMALLEST_GAP: Final = 1e-4
+_BLANKS: Final = ("", "thinned", "no records")
 
 
 class Timelines:
@@ -47,13 +48,14 @@ class Timelines:
         # The doubts of honest, running observers: on each link, and the worst of each node.
         self._held, self._worst = Spans(_MOST_SPANS), Spans(_MOST_SPANS)
         self._unknown = Spans(_MOST_SPANS)  # the links whose observer is down or hijacked
+        self._blank = Spans(_MOST_SPANS // 4)  # by an index into `_BLANKS`
         sent_values = SentValues(archived)
         for chunk in chunks.read(setting, []):
             self._add(chunk, sent_values)
 
     def domains(self) -> Domains:
         """What each chart must span. A lie must not flatten the estimates that it is about."""
-        shown = {
+        shown: dict[str, Sequence[Extremes | Array]] = {
             quantity: [*self._values[quantity].values(), np.maximum(limits, 0.0)]
             for quantity, limits in self._limits.items()
         } | {
@@ -61,6 +63,8 @@ class Timelines:
             for quantity, honest in self._honest.items()
         }
         shown["gap"] = [self._gap, np.log10([_SMALLEST_GAP, 0.1])]
+        if any(bus.capacity_kwh for bus in self._archived.island.buses):
+            shown["charge"] = [np.array([0.0, 1.0])]
         return {quantity: _domain(parts) for quantity, parts in shown.items()}
 
     def rows(self, domains: Domains, most_points: int) -> dict[str, Rows]:
@@ -79,11 +83,14 @@ class Timelines:
             rows |= curve_rows(quantity, curves)
             if quantity in self._honest:
                 rows[f"{quantity}_range"] = [self._honest[quantity].outline(tolerance)]
-            spans = self._outside[quantity]
+            spans = self._outside.get(quantity, ())
             rows[f"{quantity}_outside"] = [{"round": at, "until": end} for *_, at, end in spans]
         gaps = self._gap.curves(domains["gap"], 0.05, most_points // 4)
         rows |= curve_rows("gap", ((curve, {}) for curve in gaps))
         rows["events"] = events.rows(self._hits, 0, self._columns.rounds)
+        rows["blank"] = [
+            {"round": at, "until": end, "label": _BLANKS[code]} for _, code, at, end in self._blank
+        ]
         return rows | self._verdicts()
 
     def _verdicts(self) -> dict[str, Rows]:
@@ -113,6 +120,12 @@ class Timelines:
         self._mark("voltage", start, _beyond(np.hstack(voltage), *self._limits["voltage"]))
         outside = _beyond(np.stack(share), *self._limits["share"]).any(axis=0)
         self._mark("share", start, honest & outside)
+        if chunk.equipment:
+            charge = chunk.equipment["soc"][new, :size]
+            self._take("charge", start, [charge, charge], groups)
+        thinned = chunk.setting.timeline.thinned[chunk.stretch[new]]
+        blank = np.select([thinned, ~chunk.plant_present[new].any(axis=1)], [1, 2])
+        self._blank.add(start, blank[:, None])
 
         sent = None if honest.all() else sent_values.sent(chunk)
         for quantity in ESTIMATES:

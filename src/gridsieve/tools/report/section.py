@@ -94,6 +94,7 @@ def _union(domains: list[Domains]) -> Domains:
     return {
         name: (min(own[name][0] for own in domains), max(own[name][1] for own in domains))
         for name in domains[0]
+        if all(name in own for own in domains)
     }
 
 

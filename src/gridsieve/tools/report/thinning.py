@@ -2,7 +2,8 @@
 
 First the rounds fall into a few thousand columns. A round near an event, or at a leap, is a column
 by itself, and is drawn as a point of a line. A wider column is drawn as a band from its least to
-its greatest value, since it does not know their order. Then the points go that a straight edge
+its greatest value, since it does not know their order. So is a round within which the value
+swung. Then the points go that a straight edge
 replaces to within a tolerance. Spans keep their true ends.
 """
 
@@ -126,7 +127,8 @@ class Extremes:
         starts = np.arange(start, start + len(low))
         present = np.where(np.isnan(low), np.nan, starts[:, None])
         with np.errstate(invalid="ignore", over="ignore"):
-            leaps = np.fmax.reduce(np.abs(np.diff(high, axis=0, prepend=self._last)), 1, initial=0)
+            moves = np.fmax(np.abs(np.diff(high, axis=0, prepend=self._last)), high - low)
+            leaps = np.fmax.reduce(moves, 1, initial=0)
         part = _Table(starts, leaps, np.stack([low, -high, present, -present], axis=1))
         self._parts.append(self._thinned(part, self._columns.most))
         self._end, self._last = start + len(low), high[-1:]
@@ -149,9 +151,10 @@ class Extremes:
         while True:
             rounds, low, high, wide = self._corners(table)
             low, high = np.clip(low, *domain), np.clip(high, *domain)
-            # A band reaches to the lines on both of its sides.
-            banded = np.convolve(wide, [1, 1, 1])[1:-1, None] > 0
-            line = np.where(wide[:, None], np.nan, low)
+            wide = wide[:, None] | (high - low > tolerance)
+            padded = np.pad(wide, ((1, 1), (0, 0)))
+            banded = padded[:-2] | wide | padded[2:]  # it reaches to the lines on both sides
+            line = np.where(wide, np.nan, (low + high) / 2)
             low, high = np.where(banded, low, np.nan), np.where(banded, high, np.nan)
             in_line = needed(rounds, line, tolerance)
             in_band = needed(rounds, low, tolerance) | needed(rounds, high, tolerance)

@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple
 from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.scenario.model import Island, Settings
 from gridsieve.tools.charts import Spec
-from gridsieve.tools.charts.figure import INK, styled
+from gridsieve.tools.charts.figure import INK, SOFT, styled
 from gridsieve.tools.report.events import LOADS
 from gridsieve.tools.report.ring import DOUBTS, colors, labels
 from gridsieve.tools.report.thinning import Curve
@@ -27,7 +27,7 @@ HEALTH: Final = {
 UNITS: Final = ("real", "pu")
 FIGURES: Final = {
     "timeline": ("timeline",),
-    "grid": ("voltage", "share", "current"),
+    "grid": ("voltage", "share", "current", "charge"),
     "estimates": ("est_voltage", "est_share", "gap"),
 }
 
@@ -50,6 +50,7 @@ _PANELS: Final = {
     "voltage": TracePanel("Bus voltage", 125, "voltage", "V"),
     "share": TracePanel("Share", 125, "share", "% of rating"),
     "current": TracePanel("Converter current", 85, "share", "A"),
+    "charge": TracePanel("Charge of the batteries", 95, "charge", "% of capacity"),
     "est_voltage": TracePanel("Voltage estimate, as sent", 95, "est_voltage", "V"),
     "est_share": TracePanel("Share estimate, as sent", 95, "est_share", "% of rating"),
     "gap": TracePanel(
@@ -93,12 +94,18 @@ class Traces:
         self._lanes = lanes
         named = island.nodes if island.size <= len(_OWN_COLORS) else []
         self._inks = dict(zip(named, _OWN_COLORS, strict=False))
+        stores = [f"{island.name}/{bus.name}" for bus in island.buses if bus.capacity_kwh]
+        named = stores if len(stores) <= len(_OWN_COLORS) else []
+        self._batteries = {
+            node: self._inks.get(node, color)
+            for node, color in zip(named, _OWN_COLORS, strict=False)
+        }
         self._tick = settings.round_ms / 1000 if self._real else 1
         limits = settings.limits
         self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
 
     def spec(self, panels: Iterable[str], rounds: int) -> Spec:
-        names = [name for name in panels if self._real or name != "current"]
+        names = [name for name in panels if self._has(name)]
         charts = [self._timeline() if name == "timeline" else self._chart(name) for name in names]
         for chart in charts:
             last = chart is charts[-1]
@@ -113,6 +120,7 @@ class Traces:
         values["lanes"] = self._lanes
         values["labels"] = {LOADS: LOADS} | labels(self._island, _LANE_LETTERS)
         values["inks"] = HEALTH | self._inks
+        values["battery_inks"] = HEALTH | self._batteries
         spec = styled({"vconcat": charts, "spacing": 8})
         return spec | {
             "params": [{"name": name, "value": value} for name, value in values.items()],
@@ -121,6 +129,11 @@ class Traces:
             | {"view": spec["config"]["view"] | {"continuousWidth": _WIDTH}}
             | {"axisY": {"minExtent": 46, "maxExtent": 46, "labelLimit": 42, "title": None}},
         }
+
+    def _has(self, panel: str) -> bool:
+        if panel == "current":
+            return self._real
+        return panel == "timeline" or panel in self._domains
 
     def _chart(self, name: str) -> Spec:
         panel = _PANELS[name]
@@ -138,16 +151,18 @@ class Traces:
             layers = [*self._gap(), _marks(name)]
         elif name == "current":
             layers = _lines(panel.data, "datum.rated_a", self._inks)
+        elif name == "charge":
+            layers = _lines(name, str(factor), self._batteries, keyed=True)
         else:
             ground = _range(name, factor) if name.startswith("est") else self._beyond(name, factor)
             keyed = name.endswith("voltage")
             layers = [*ground, *_lines(name, str(factor), self._inks, keyed), _marks(name)]
         unit = panel.real_unit if self._real else "per unit"
         return {
-            "title": _title(f"{panel.title}, {unit}", keyed=name.endswith("voltage")),
+            "title": _title(f"{panel.title}, {unit}", keyed=name.endswith(("voltage", "charge"))),
             "height": panel.height,
             "encoding": {},
-            "layer": [_with_y(layer, y) for layer in layers],
+            "layer": [_with_y(layer, y) for layer in [*_blanks(), *layers]],
         }
 
     def _beyond(self, name: str, factor: float) -> list[Spec]:
@@ -287,18 +302,17 @@ def _bands(data: str, factor: str, filters: list[Spec], look: Spec) -> Spec:
 
 def _lines(data: str, factor: str, inks: dict[str, str], keyed: bool = False) -> list[Spec]:
     """Each node's line and band, and over them those of the node that is picked."""
+    table = "battery_inks" if data == "charge" else "inks"
     picked = {"filter": "datum.node == picked"}
-    ink = {
-        "calculate": "datum.health == 'healthy' && inks[datum.node] ? datum.node : datum.health",
-        "as": "ink",
-    }
+    has_its_own = f"datum.health == 'healthy' && {table}[datum.node]"
+    ink = {"calculate": f"{has_its_own} ? datum.node : datum.health", "as": "ink"}
     shared = {health: HEALTH[health] for health in HEALTH if health != "healthy" or not inks}
     key = _KEY | {"labelExpr": "labels[datum.value] || datum.value"}
     color = colors("ink", inks | shared, key if keyed else None)
     encoding = {"detail": {"field": "node"}, "color": color}
     strength = {"condition": {"test": "datum.health == 'healthy'", "value": 0.9}, "value": 1.7}
     dimmed = {"expr": "picked ? 0.3 : 0.75"}
-    paint = {part: {"expr": "inks[datum.ink]"} for part in ("fill", "stroke")}
+    paint = {part: {"expr": f"{table}[datum.ink]"} for part in ("fill", "stroke")}
     return [
         _bands(data, factor, [ink], paint | {"opacity": dimmed}),
         {
@@ -345,3 +359,23 @@ def _marks(name: str) -> Spec:
     place = {"x2": {"field": "end"}, "y": {"value": 0}, "y2": {"value": 5}}
     mark = {"type": "rect", "color": "#7a0f2b", "clip": True}
     return _spans(f"{name}_outside", mark) | {"encoding": place}
+
+
+def _blanks() -> list[Spec]:
+    """Grey ground where there is nothing to draw, with the reason if it has room."""
+    ground = _spans("blank", {"type": "rect", "color": "#eceff4", "clip": True})
+    words = {"type": "text", "align": "left", "dx": 4, "fontSize": 10, "color": SOFT}
+    seen = "(min(datum.until, span[1]) - max(datum.round, span[0])) / (span[1] - span[0])"
+    return [
+        ground
+        | {"encoding": {"x2": {"field": "end"}, "y": {"value": 0}, "y2": {"value": "height"}}},
+        {
+            "data": {"name": "blank"},
+            "transform": [
+                {"filter": f"{seen} > 0.06"},
+                {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
+            ],
+            "mark": words,
+            "encoding": {"y": {"value": 12}, "text": {"field": "label"}},
+        },
+    ]

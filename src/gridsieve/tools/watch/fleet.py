@@ -17,6 +17,7 @@ from gridsieve.scenario import Scenario
 from gridsieve.tools.archive import ArchivedHit, describe
 from gridsieve.tools.watch.cells import CellView
 from gridsieve.tools.watch.island import IslandView, Item
+from gridsieve.tools.watch.process import Break
 
 _MOST_ITEMS: Final = 80  # of one kind
 
@@ -30,6 +31,10 @@ class _Mark(NamedTuple):
 _Finding = Broken | _Mark
 
 
+def _broken(promise: str, round: int, where: str, words: str) -> Item:
+    return Item(round, "incident", where, f"{promise} is broken: {words}")
+
+
 class FleetView:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
@@ -38,11 +43,13 @@ class FleetView:
         self._injected: set[EventId] = set()
         self._start: Start | None = None
         self._ended = False  # on host 0
-        self._items: list[Item] = []  # the feed
+        self._items: list[Item] = []  # the feed, the oldest first
+        self._arrivals: list[Item] = []  # not yet in it
+        self.stores: dict[str, bytes] = {}  # by node on another host, as of its last isolation
         self._broken: dict[tuple[str, str], Item] = {}  # by island and promise; they head the feed
         self._held: dict[int, list[_Finding]] = {}  # by host
         self._closed: set[int] = set()  # the hosts whose logs have ended
-        self._islands = [IslandView(island, scenario, self._items) for island in scenario.islands]
+        self._islands = [IslandView(one, scenario, self._arrivals) for one in scenario.islands]
         self._named = {island.name: island for island in self._islands}
         self._cells = [CellView(Cell([]), [*range(len(self._islands))], [], scenario.round_ms)]
         self._cell_of = dict.fromkeys(self._named, self._cells[0])  # by island
@@ -71,13 +78,30 @@ class FleetView:
                 self._islands[ran.island].ran(ran)
             for excursion in glance.excursions:
                 self._islands[excursion.island].excursions.append(excursion)
+            for number, node, image in glance.stores:
+                self.stores[self._scenario.islands[number].nodes[node]] = image
             safe += self._release(glance)
         self._advance(safe, sending)
         self._announce(logged)
 
-    def settle(self) -> None:
+    def settle(self, breaks: list[Break]) -> None:
         """The verdict has been given, on the last rounds of each host that has ended too."""
         self._advance([one for host in self._closed for one in self._held.pop(host, [])], set())
+        self._place_arrivals()
+        early, self._broken = self._broken, {}
+        for island in self._islands:
+            island.broken.clear()
+        for name, promise, first in breaks:
+            if first:
+                item = _broken(promise, first.round, first.node or name, first.words)
+            else:
+                item = early.get((name, promise)) or _broken(promise, 0, name, "see the report")
+            self._pin(name, promise, item)
+
+    def _pin(self, island: str, promise: str, item: Item) -> None:
+        if (island, promise) not in self._broken:
+            self._broken[island, promise] = item
+            self._named[island].broken.append(promise)
 
     def news(self, shown: str, drawn: str) -> dict[str, Any]:
         """The whole fleet at a glance, and one island in full."""
@@ -96,6 +120,7 @@ class FleetView:
             "round_ms": scenario.round_ms,
             "cells": [cell.caption() for cell in self._cells if cell.islands],
             "tiles": tiles,
+            "unsafe": sum(island.is_unsafe for island in self._islands),
             "items": [*self._broken.values(), *self._items[::-1]],
             "island": self._named.get(shown, self._islands[0]).view(drawn),
         }
@@ -137,9 +162,8 @@ class FleetView:
         notes: dict[int, list[list[Any]]] = defaultdict(list)
         for seen in findings:
             if isinstance(seen, Broken):
-                words = f"{seen.promise} is broken: {seen.words}"
-                item = Item(seen.round, "incident", seen.node or seen.island, words)
-                self._broken.setdefault((seen.island, seen.promise), item)
+                item = _broken(seen.promise, seen.round, seen.node or seen.island, seen.words)
+                self._pin(seen.island, seen.promise, item)
             else:
                 notes[seen.island].append(seen.note)
         now_s = max(cell.logged_s for cell in self._cells)
@@ -159,15 +183,24 @@ class FleetView:
             if named := [bus for bus in event.named if event.at in passed[bus.partition("/")[0]]]:
                 first, *others = dict.fromkeys(named)
                 more = f", and at {len(others):,} more" if others else ""
-                self._items.append(Item(event.at, "event", first, describe(event) + more))
-        self._items.sort(key=lambda item: item.round - self._cell(item.node).round)
+                self._arrivals.append(Item(event.at, "event", first, describe(event) + more))
+        self._place_arrivals()
+
+    def _place_arrivals(self) -> None:
+        """Each goes in by its age. Cells keep their own time, so lines are never sorted again."""
+        for item in sorted(self._arrivals, key=self._age, reverse=True):
+            place = len(self._items)
+            while place and self._age(self._items[place - 1]) < self._age(item):
+                place -= 1
+            self._items.insert(place, item)
+        self._arrivals.clear()
         kinds = {item.kind for item in self._items}
         newest = ([one for one in self._items if one.kind == kind][-_MOST_ITEMS:] for kind in kinds)
         kept = {id(item) for items in newest for item in items}
         self._items[:] = [item for item in self._items if id(item) in kept]
 
-    def _cell(self, bus: str) -> CellView:
-        return self._cell_of[bus.partition("/")[0]]
+    def _age(self, item: Item) -> int:
+        return self._cell_of[item.node.partition("/")[0]].round - item.round
 
     def _schedule(self) -> None:
         hits: dict[str, list[ArchivedHit]] = defaultdict(list)

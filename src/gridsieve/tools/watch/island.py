@@ -32,6 +32,7 @@ _UNBOUNDED: Final = (-np.inf, np.inf)
 _MOST_POINTS: Final = 2500
 _MOST_SPANS: Final = 400
 _BLANK_LANES: Final = [" " * width for width in range(4)]  # the timeline keeps this height
+_UNUSED_DATA: Final = ("voltage_outside", "share_outside", "blank")
 _PANELS: Final = (*FIGURES["timeline"], *FIGURES["grid"])
 
 
@@ -69,21 +70,25 @@ class IslandView:
         self.name = island.name
         self.plant_until = 0  # the round after the plant's last row
         self.excursions: list[Excursion] = []  # not yet told; that needs to know who is hijacked
+        self.broken: list[str] = []  # promises
         self._island, self._settings, self._feed = island, settings, feed
         self._names = island.points
         self._size = count = island.size
         self._amperes = rated_amperes(island)
         self._neighbors = island.neighbors()
+        self._buses = [self._names.index(f"{self.name}/{bus.name}") for bus in island.bus_order]
         self._columns, self._limits = glances.columns(island), glances.limits(settings)
         self._plant: deque[Array] = deque()
         self._round = 0
         self._last_rows = [0] * count
         self._doubts: dict[tuple[int, int], tuple[str, int, str]] = {}  # by observer and subject
+        self._isolations: dict[tuple[int, int], int] = {}  # likewise: when the last one began
         self._worst: dict[int, dict[str, Any]] = {}  # by subject: its open span
         self._spans: deque[dict[str, Any]] = deque(maxlen=_MOST_SPANS)
         self._told: dict[int, _Alarm] = {}  # by subject
         self._incidents: dict[tuple[str, int], _Incident] = {}
-        self._hits: events.Hits = {}
+        self._scheduled: events.Hits = {}
+        self._hits: events.Hits = {}  # those that can have happened
         self._hijacks: dict[int, list[range]] = {}  # by node that any event hits
         self._gaps: deque[tuple[int, range]] = deque(maxlen=_MOST_SPANS)  # in a node's rows
         self._hijacked: set[int] = set()
@@ -93,9 +98,18 @@ class IslandView:
 
     def schedule(self, fleet: events.Hits) -> None:
         """Take this island's part of all events, which grow as the run goes on."""
-        self._hits = {bus: fleet[bus] for bus in self._names if bus in fleet}
-        nodes = enumerate(self._island.nodes)
-        self._hijacks = {at: hijacked_spans(fleet[node]) for at, node in nodes if node in fleet}
+        self._scheduled = {bus: fleet[bus] for bus in self._names if bus in fleet}
+        self._follow_hijacks()
+
+    def _follow_hijacks(self) -> None:
+        """A hijack has not begun before its node runs: that node's host may never hear of it."""
+        hits = dict(self._scheduled)
+        for node, name in enumerate(self._names[: self._size]):
+            if name in hits:
+                ran = self._last_rows[node]
+                hits[name] = [hit for hit in hits[name] if hit.do != "hijack" or hit.round < ran]
+                self._hijacks[node] = hijacked_spans(hits[name])
+        self._hits = hits
 
     def ran(self, span: Ran) -> None:
         for node in span.nodes:
@@ -113,6 +127,7 @@ class IslandView:
 
     def advance(self, round: int, notes: list[list[Any]]) -> None:
         before, self._round = self._round, round
+        self._follow_hijacks()
         silent = {i for i, last in enumerate(self._last_rows) if last < round - ABSENT_ROUNDS}
         counted_before = self._hijacked | self._down
         self._hijacked, self._down = self._follow_events(before, round)
@@ -124,7 +139,8 @@ class IslandView:
             if verdict in VERDICTS:
                 self._hijacked, self._down = self._follow_events(round + 1, at + 1)  # as they were
                 self._down |= {node for node in silent if self._last_rows[node] <= at}
-                self._doubts[observer, subject] = verdict, at, reason
+                since = self._isolated_since(observer, subject, at) if verdict == "hijacked" else at
+                self._doubts[observer, subject] = verdict, since, reason
                 if verdict == "trusted":
                     del self._doubts[observer, subject]
                 self._review(subject, at, (verdict, reason))
@@ -133,6 +149,14 @@ class IslandView:
         around = {subject for observer in changed for subject in self._neighbors[observer]}
         for subject in sorted(around | self._worst.keys()):
             self._review(subject, round)
+
+    def _isolated_since(self, observer: int, subject: int, round: int) -> int:
+        """A node that restarts tells again of each isolation that it reloads."""
+        since = self._isolations.get((observer, subject), -1)
+        names = self._names[observer], self._names[subject]
+        if since < max(self.between_reinstatements(name, round).start for name in names):
+            since = self._isolations[observer, subject] = round
+        return since
 
     def tile(self) -> Tile:
         held = {
@@ -154,7 +178,8 @@ class IslandView:
         silent = dots.count("stale") + dots.count("down")
         also = f", {silent} silent" if silent else ""
         for tone, words, holds in (
-            ("broken", "past a limit", any(self._lasts(one) for one in self._incidents.values())),
+            ("broken", "past a limit", self.is_unsafe),
+            ("broken", f"broke {', '.join(self.broken)}", self.broken),
             ("warned", f"{unnoticed} unnoticed", unnoticed),
             ("warned", f"{len(trusted)} hijacked, trusted again", trusted),
             ("attacked", f"{isolated} isolated{also}", isolated),
@@ -166,10 +191,14 @@ class IslandView:
                 return Tile(self.name, tone, words, dots)
         return Tile(self.name, "calm", "all trusted", dots)
 
+    @property
+    def is_unsafe(self) -> bool:
+        return any(self._lasts(one) for one in self._incidents.values())
+
     def held_of(self, node: str) -> list[str]:
         """In words, what each neighbor holds of the node now. These come from every host."""
         subject = self._names.index(node)
-        words = ["It is down."] * (subject in self._down)
+        words = ["It is down."] if subject in self._down else []
         if not self._neighbors[subject]:
             return [*words, "It has no neighbors."]
         if self._held(subject) == ["trusted"] * len(self._neighbors[subject]):
@@ -225,7 +254,7 @@ class IslandView:
             view["side"] = {
                 "volts": self._island.volts,
                 "round_ms": self._settings.round_ms,
-                "datasets": ring.rows(self._island) | {f"{q}_outside": [] for q in self._limits},
+                "datasets": ring.rows(self._island) | {name: [] for name in _UNUSED_DATA},
                 "ring": ring.spec(self._island, end - 1),
                 **{units: own.spec(_PANELS, WINDOW_ROUNDS) for units, own in traces.items()},
             }
@@ -343,12 +372,12 @@ class IslandView:
         return incident.until > self._round - ABSENT_ROUNDS
 
     def _passed(self, excursion: Excursion) -> None:
-        quantity, bus = excursion.quantity, excursion.bus
-        if quantity == "share" and bus in self._hijacked:
+        quantity, bus = excursion.quantity, self._buses[excursion.bus]
+        if quantity == "share" and any(excursion.first in s for s in self._hijacks.get(bus, [])):
             return
         middle = sum(self._limits[quantity]) / 2
         incident = self._incidents.get((quantity, bus))
-        if incident is None or not self._lasts(incident):
+        if incident is None or excursion.first > incident.until + ABSENT_ROUNDS:
             item = Item(excursion.first, "incident", self._names[bus], "")
             incident = self._incidents[quantity, bus] = _Incident(item, middle)
             self._feed.append(item)
@@ -359,8 +388,10 @@ class IslandView:
         base, unit = (
             (self._island.volts, "V") if quantity == "voltage" else (self._amperes[bus], "A")
         )
+        seconds = incident.rounds * self._settings.round_ms / 1000
+        in_all = " in all" if incident.rounds < incident.until - incident.item.round else ""
         incident.item.words = (
-            f"past its limit for {incident.rounds * self._settings.round_ms / 1000:.2f} s, "
+            f"past its limit for {seconds:.2f} s{in_all}, "
             f"at worst {incident.worst * base:.1f} {unit} ({incident.worst:.0%})"
         )
 
@@ -373,20 +404,23 @@ class IslandView:
     def _curves(self, quantity: str, first: int) -> Iterator[tuple[Curve, dict[str, Any]]]:
         if not self._plant:
             return
-        plant, wanted = np.concatenate(self._plant), self._columns[quantity]
+        plant = np.concatenate(self._plant)
         plant = plant[plant[:, 0] > first]
+        ends = np.stack(glances.extremes(plant, self._columns[quantity]))
+        buses = self._buses[: ends.shape[2]]
         at = plant[:, 0].astype(np.int64) - 1 - first
         count = int(at.max(initial=0)) + 1
-        health = self._health(first, count)[at, : len(wanted)]
+        health = self._health(first, count)[at][:, buses]
         turns = [round for round in events.turning_points(self._hits) if 0 <= round - first < count]
         for code, word in enumerate(HEALTH):
             if (members := health == code).any():
-                values = np.full((count, len(wanted)), np.nan)
-                values[at] = np.where(members, plant[:, wanted], np.nan)
+                values = np.full((2, count, len(buses)), np.nan)
+                values[:, at] = np.where(members, ends, np.nan)
                 extremes = Extremes(Columns(count, count, turns))
-                extremes.add(first, values, values)
+                extremes.add(first, *values)
                 for curve in extremes.curves(_UNBOUNDED, _TOLERANCE[quantity], _MOST_POINTS):
-                    node, amperes = self._names[curve.series], self._amperes[curve.series]
+                    bus = buses[curve.series]
+                    node, amperes = self._names[bus], self._amperes[bus]
                     yield curve, {"node": node, "rated_a": amperes, "health": word}
 
     def _health(self, first: int, count: int) -> Array:

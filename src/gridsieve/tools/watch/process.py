@@ -12,12 +12,14 @@ from typing import IO, Final
 import msgspec
 
 from gridsieve.errors import InputError
-from gridsieve.judge.verdict import Verdict
+from gridsieve.judge.verdict import Verdict, Violation
 from gridsieve.tools.summary import headline, marks, tone
 
 LOOPBACK: Final = "127.0.0.1"
 
 _FAREWELL_S: Final = 10  # for an open page to fetch the verdict and the report
+
+Break = tuple[str, str, Violation | None]  # as ``Verdict.breaks`` gives them
 
 
 class ServerConfig(msgspec.Struct):
@@ -26,7 +28,7 @@ class ServerConfig(msgspec.Struct):
     folder: str
     token: str
     listener: int
-    recovery: str  # the command that judges the folder, should the run be killed
+    recovery: str  # what to do, should the run's command be killed
 
 
 class Ending(msgspec.Struct):
@@ -37,6 +39,7 @@ class Ending(msgspec.Struct):
     lines: list[str] = []
     promises: dict[str, str] = {}
     judged: dict[str, float] = {}
+    breaks: list[Break] = []
 
 
 class Page:
@@ -48,9 +51,9 @@ class Page:
     def end(self, verdict: Verdict) -> None:
         lines = [*marks(verdict)[:2], *verdict.inconclusive[:2]]
         self.ended = True
-        self.tell(
-            Ending(tone(verdict), headline(verdict), lines, dict(verdict.promises), verdict.judged)
-        )
+        ending = Ending(tone(verdict), headline(verdict), lines, dict(verdict.promises))
+        ending.judged, ending.breaks = verdict.judged, list(verdict.breaks())
+        self.tell(ending)
 
     def tell(self, message: ServerConfig | Ending) -> None:
         with suppress(BrokenPipeError):  # a run outlives its page

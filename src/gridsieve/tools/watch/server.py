@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from http import HTTPStatus
 from pathlib import Path
 from typing import Final
 
@@ -87,7 +88,7 @@ class PageServer:
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             self._ending = msgspec.json.decode(line, type=Ending)
             if self._fleet is not None:
-                self._fleet.settle()
+                self._fleet.settle(self._ending.breaks)
             self._announce()
         self._closing = True
         self._announce()
@@ -145,7 +146,7 @@ class PageServer:
             raise InputError("round must be a round's number")
         if self._fleet is None:
             raise SimulatorError("the run has not started yet")
-        found = await run_in_threadpool(explain, self._folder, node)
+        found = await run_in_threadpool(explain, self._folder, node, dict(self._fleet.stores))
         island = self._fleet.island_of(node)
         asked = island.between_reinstatements(node, int(round) if round else None)
         words = [
@@ -156,12 +157,7 @@ class PageServer:
         # The whole account goes by neighbor and by time, so it may open on an older proof.
         words = words if len(words) < len(found.isolations) else []
         words.append("\n".join(island.held_of(node)))
-        stores = (self._folder / "state" / view.observer for view in found.neighbors)
-        if elsewhere := not all(map(Path.exists, stores)):
-            words.append("Some neighbors' stores are on other hosts until the run ends.")
-        if found.isolations or not elsewhere:
-            words.append(found.text)
-        return PlainTextResponse("\n\n".join(words))
+        return PlainTextResponse("\n\n".join([*words, found.text]))
 
     async def _report(self, request: Request) -> Response:
         """A page asks for this last."""
@@ -176,7 +172,8 @@ class PageServer:
         done = await run_in_threadpool(operator.inject, self._folder, text)
         until = f", until round {done.event.until:,}" if done.event.until else ""
         words = f"{done.event.do} in round {done.event.at:,}{until}"
-        return PlainTextResponse(words + done.caveat())
+        status = HTTPStatus.ACCEPTED if done.silent else HTTPStatus.OK
+        return PlainTextResponse(words + done.caveat(), status)
 
     async def _stop(self, _: Request) -> Response:
         await run_in_threadpool(operator.stop, self._folder)

@@ -65,9 +65,11 @@ class Viewer {
   static #fitted(spec, width) {
     if (width >= 1100) return spec;
     const line = new RegExp(`\\S.{0,${Math.max(29, Math.floor(width / 10))}}(?= |$)`, "g");
+    const columns = Math.max(2, Math.floor(width / 125));
+    const labels = { labelExpr: "peek(split(datum.value, '/'))", labelLimit: width / columns - 30 };
     const below = (key, value) => {
       if (key === "title" && value?.text) return { text: value.text.match(line) };
-      if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns: Math.max(2, Math.floor(width / 125)), symbolOpacity: 1 };
+      if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns, symbolOpacity: 1, ...labels };
       return value;
     };
     return JSON.parse(JSON.stringify(spec, below));
@@ -165,6 +167,8 @@ class Viewer {
     const words = [`${((this.now * side.round_ms) / 1000).toFixed(2)} s, round ${this.now.toLocaleString("en")}`];
     if (voltage) words.push(`${this.picked}: ${told(voltage, side.volts, 1)} V`);
     if (share) words.push(`${told(share, share.rated_a, 1)} A, ${told(share, 100, 0)}% of rating`);
+    const charge = side.datasets.charge && this.#bounds(side, "charge");
+    if (charge) words.push(`charge ${told(charge, 100, 0)}%`);
     return words.join(" · ").replace(" · ", this.island.sides.length > 1 ? " · " : "\n");
   }
 }

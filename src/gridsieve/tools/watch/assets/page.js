@@ -26,7 +26,7 @@ function make(tag, className, ...children) {
 const seconds = (round) => `${((round * fleet.round_ms) / 1000).toFixed(1)} s`;
 const count = (number) => number.toLocaleString("en");
 
-const recovery = (news) => (news.recovery ? ` To judge what was recorded: ${news.recovery}` : "");
+const recovery = (news) => (news.recovery ? `\n${news.recovery}` : "");
 
 const rest = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -97,7 +97,7 @@ function showFleet() {
     isolated: having("hijacked"),
     "left-out": having("suspect", "faulty"),
     silent: having("stale", "down"),
-    unsafe: fleet.tiles.filter((tile) => tile[1] === "broken").length,
+    unsafe: fleet.unsafe,
   };
   for (const [id, text] of Object.entries(texts)) $(`#${id}`).textContent = text;
   document.title = fleet.name;
@@ -153,8 +153,8 @@ async function explain(node, round = "") {
 
 async function send(path, body) {
   try {
-    const text = await (await ask(path, { method: "POST", body })).text();
-    Object.assign($("#answer"), { className: "", value: text });
+    const answer = await ask(path, { method: "POST", body });
+    Object.assign($("#answer"), { className: answer.status === 200 ? "" : "unsure", value: await answer.text() });
   } catch (error) {
     Object.assign($("#answer"), { className: "refused", value: error.message });
   }
@@ -258,7 +258,7 @@ try {
     const gap = document.hidden || over ? 0 : SHORTEST_GAP_MS - (performance.now() - began);
     if (gap > 0) await rest(gap);
   }
-  if (!over) end({ status: "inconclusive", headline: "Not connected", lines: ["The run ended without a verdict." + recovery(news)] });
+  if (!over) end({ status: "inconclusive", headline: "Not connected", lines: ["The command ended without a verdict." + recovery(news)] });
   const report = await ask(`report?tab=${tab}`).then((response) => response.blob(), () => null);
   if (report) Object.assign($("#report"), { href: URL.createObjectURL(report), target: "_blank", hidden: false });
 } catch (error) {
