@@ -110,17 +110,18 @@ def test_a_word_that_is_part_of_a_name_is_no_unit(site, heading):
     assert site.day(text, columns={"shop": heading}) == [10, 20, 30, 40] and not site.notes
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like Load (lamps)")
-def test_any_unit_that_is_written_as_a_word_is_refused_by_name(site):
-    with pytest.raises(InputError, match="furlongs"):
-        site.day(table("time,Load (furlongs)", HOURS), columns={"shop": "Load (furlongs)"})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a name")
-@pytest.mark.parametrize("heading", ["P (10 kW)", "P (x1000)", "P (kW) scale 0.1"])
-def test_so_is_any_scale(site, heading):
-    with pytest.raises(InputError):
-        site.day(table(f"time,{heading}", HOURS), **SUN, columns={"shop": heading})
+@pytest.mark.parametrize(
+    "heading",
+    [
+        *("P (10 kW)", "Load [100 W]", "P (x1000)", "roof [/100]", "P (kW) scale 0.1"),
+        *("roof, scaled by 10", "kW factor: 0.5", "P (kW, multiplier=40)"),
+    ],
+)
+def test_a_scale_is_refused_until_the_profile_has_a_unit(site, heading):
+    text, keys = table(f'time,"{heading}"', HOURS), SUN | {"columns": {"shop": heading}}
+    with pytest.raises(InputError, match="no known unit"):
+        site.day(text, **keys)
+    assert site.day(text, **keys, **KW, multiply=0.1) == [10 - kw / 10 for kw in DAY]
 
 
 @pytest.mark.parametrize("letter", "ABJVW")

@@ -51,8 +51,11 @@ class Place:
         cause = f"unknown {what} {shown(word)}"
         folded = word[:200].casefold()
         in_full = [choice for choice in by_fold if choice.endswith(f"/{folded}")]
-        if nearest := in_full or difflib.get_close_matches(folded, by_fold, n=1):
+        near = difflib.get_close_matches(folded, by_fold)
+        if nearest := in_full or [one for one in near if what != "key" or _is_slip(folded, one)]:
             return self.error(f"{cause}; did you mean {by_fold[nearest[0]]!r}?")
+        if len(choices) > 20:
+            choices.sort(key=lambda choice: choice.casefold() not in near)
         more = ", ..." if len(choices) > 20 else ""
         return self.error(f"{cause}; expected one of {', '.join(choices[:20])}{more}")
 
@@ -100,6 +103,19 @@ class Place:
         cause = re.sub(r"`([\w |]+)`", _in_words, cause.partition(", got ")[0])
         cause = cause.replace(f"{limits.MAGNITUDE}", f"{limits.MAGNITUDE:g}")
         return place.error(f"{cause[0].lower()}{cause[1:]}, got {shown(value)}")
+
+
+def _is_slip(given: str, key: str) -> bool:
+    """Whether it is that key, misspelt or cut short. `min_soc` is no way to write `initial_soc`."""
+
+    def is_like(one: str, other: str, least: float) -> bool:
+        return difflib.SequenceMatcher(None, one, other).ratio() >= least
+
+    theirs = key.split("_")
+    return is_like(given, key, 0.88) or all(
+        any(is_like(word, one, 0.7) or one.startswith(word) for one in theirs)
+        for word in re.split(r"[\W_]+", given)
+    )
 
 
 def _in_words(types: re.Match[str]) -> str:

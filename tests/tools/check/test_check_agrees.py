@@ -230,3 +230,19 @@ def test_the_trial_that_a_rehearsal_saves_would_have_found_the_same():
     alone, shared = (analyse_island(part, rounds).stability for rounds in (0, 400))
     assert alone.settling_rounds == shared.settling_rounds > 0
     assert shared.radius == pytest.approx(alone.radius, rel=1e-3)
+
+
+def test_a_stage_without_a_steady_state_does_not_spare_the_trial_run():
+    buses = [{"rating_kw": 40, "load_kw": 10}] * 4
+    surge = {"at": 450, "do": "limit", "island": "s", "count": 4, "max_kw": 5}
+    scenario = gridsieve.build(site(*buses, rounds=700, event=[surge]))
+    analysis = check.analyse(scenario)
+    (found,), verdict = analysis.islands, gridsieve.run(scenario, engine="virtual").verdict
+    assert "steady_state" in {one.assumption for one in found.departures}
+    assert found.rehearsal.broken == ["safe"] == [promise for _, promise, _ in verdict.breaks()]
+    assert "its first 700 rounds break safe" in check.describe(analysis)
+
+
+def test_an_island_that_is_too_large_to_try_is_named():
+    analysis = check.analyse(gridsieve.build({"island": [{"name": "big", "controllers": 70}]}))
+    assert "Too large for the controllers to be tried here: big." in check.describe(analysis)

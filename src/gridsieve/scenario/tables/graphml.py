@@ -51,12 +51,17 @@ def links(
         for edge in graph.iterfind("{*}edge"):
             ends = edge.get("source", ""), edge.get("target", "")
             own = attributes(edge)
-            states = {
-                n: service.is_on(_STATES[plain(n)], own[n]) for n in own if plain(n) in _STATES
-            }
-            for name in (name for name, on in states.items() if on is None):
-                notify(f"{path}: kept the edge {shown(ends)}, whose {name} is {shown(own[name])}")
-            if False in states.values():
+            states = []
+            for name in (name for name in own if plain(name) in _STATES):
+                key, word = _STATES[plain(name)], own[name]
+                if (on := service.is_on(key, word)) is None:
+                    notify(f"{path}: kept the edge {shown(ends)}, whose {name} is {shown(word)}")
+                else:
+                    states.append(service.State(key, name, word, on))
+            if (standing := service.standing(states)) is None:
+                both = " and ".join(one.heading for one in states)
+                raise Place(str(path), f"edge {shown(ends)}").error(f"its {both} disagree")
+            if standing != "closed":
                 idle += 1
                 continue
             if _ZERO.fullmatch(own.get("weight", "1")):

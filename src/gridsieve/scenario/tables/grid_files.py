@@ -13,12 +13,13 @@ from gridsieve.scenario import equipment, sheets
 from gridsieve.scenario.model import Bus, Line, OwnSensors, Source
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.tables import data_sheets, graphml
-from gridsieve.scenario.tables.cells import speller
+from gridsieve.scenario.tables.cells import speller, tidy
 from gridsieve.scenario.tables.sheet import NEEDED, POWERS, RATINGS, Sheet, bounded
 from gridsieve.scenario.tables.units import KW_IN
 
 _ROUNDING = 0.05  # by which two columns for one quantity may differ
 _COUPLER_OHM = 1e-6
+_SWITCHES = ("l", "b", "t", "t3")  # at a line, between buses, or at a transformer
 _MAY_BE_ZERO = {*OwnSensors.__struct_fields__, *equipment.NEEDS}
 _MAY_BE_ZERO |= {"droop_error", "lag_ms", "droop_filter_ms"}
 
@@ -50,6 +51,8 @@ class GridFiles:
             sheet = self._sheet("buses", source, {*by_name, *self.idle}, 1 if sources[1:] else 2)
             sheet.find_columns()
             sheet.ignore_rest(("load_kw", "load_ohm", "load_a", "min_kw", "max_kw"))
+            if number:
+                sheet.refuse_if_it_adds_nothing()
             spelled, every = speller({*by_name, *self.idle}), range(sheet.table.rows)
             out = {r for r in every if self.idle and spelled(sheet.text(r, "name")) in self.idle}
             found = sheet.each(partial(_bus, sheet, self._volts), out)
@@ -131,6 +134,7 @@ class GridFiles:
         for row in range(sheet.table.rows):
             bus, element, kind = (sheet.text(row, key) for key in ("bus", "element", "et"))
             place, closed = sheet.table.at(row), sheet.is_on(row, "closed")
+            kind = sheet.table.at(row, sheet.columns["et"]).choose("kind", tidy(kind), _SWITCHES)
             if kind == "l" and not closed:
                 if not rows:
                     raise lines.table.place.error(

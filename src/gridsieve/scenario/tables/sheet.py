@@ -66,6 +66,7 @@ _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
 RATINGS = ("rating_kw", "rating_w", "rating_mw")
 _ALTERNATIVES = _RESISTANCES, ("length_km", "length_m")  # keys that give the same quantity
 _WORDS = ("name", "from", "to", *service.KEYS, "bus", "element", "et", "closed", "mppt")
+_EQUIPMENT = (*data_sheets.OF_BUSES, "mppt")
 _ANY_UNIT = ("weight", "parallel", "vn_kv")  # every other key ends in its unit, but `scaling`
 _HOW_MANY = "count|quantity|qty"
 # Headings that may count equal things in a row, or its conductors or customers; and the key if so.
@@ -78,7 +79,10 @@ _COUNTS = {
     "buses": ("scaling", _HOW_MANY, "equal loads that each have its power"),
 }
 # Other programs' columns that change the physics and have no key here; and the value that does not.
-_UNMODELLED = {"lines": {"gusperkm": 0}, "buses": {"pmaxpu": 1, "sign": 1}}
+_UNMODELLED = {"lines": {"gusperkm": 0}, "buses": {"pmaxpu": 1, "sign": 1, "minemwh": 0}}
+# pandapower's table of storage is its only one with the first two headings.
+_STORAGE_CHARGE = {"capacity_kwh": "max_e_mwh", "initial_soc": "soc_percent"}
+_STORAGE_LIMITS = {"min_mw": "max_p_mw", "max_mw": "min_p_mw"}
 NEEDED: dict[str, list[tuple[str, ...]]] = {  # one key of each group
     "buses": [("name",), RATINGS],
     "lines": [("from",), ("to",), _RESISTANCES],
@@ -128,8 +132,27 @@ class Sheet:
                 names=names,
                 most_rows=limits.GRID_FILE_ROWS,
             )
+        self._is_storage = kind == "buses" and self._take_storage()
         self._cells: dict[str, list[str | None]] = {}
         self._converted: dict[str, units.Unit] = {}  # by key: the unit that its column has
+
+    def _take_storage(self) -> bool:
+        """In pandapower's table of storage, a positive power charges. So its limits change places
+        and signs, whichever keys the scenario gives them."""
+        headings = self.table.headings
+        if set(_STORAGE_CHARGE.values()).isdisjoint(headings):
+            return False
+        self._named = {
+            key: heading
+            for key, heading in self._named.items()
+            if not (key.startswith(("min_", "max_")) and plain(heading) in ("minpmw", "maxpmw"))
+        }
+        given = {key.partition("_")[0] for key in (*self._named, *self._candidates(headings))}
+        for key, heading in (_STORAGE_LIMITS | _STORAGE_CHARGE).items():
+            is_free = heading in headings and heading not in self.source.ignore
+            if is_free and key.partition("_")[0] not in given:
+                self._named[key] = heading
+        return True
 
     def _candidates(self, headings: list[str]) -> dict[str, list[int]]:
         """The columns that each key may have. A key that is named puts its alternatives out."""
@@ -247,7 +270,35 @@ class Sheet:
                 error = table.place.unknown("column", heading, [absent[near[0]]])
                 raise InputError(f"{error} If not, list it under ignore, beside the file's name")
         self._refuse_unmodelled(rest)
+        if self._kind == "buses":
+            self._refuse_powers(rest)
         table.ignore(rest)
+
+    def _refuse_powers(self, columns: list[int]) -> None:
+        """A power may be a load, a source or a limit. Whoever names one has chosen among them."""
+        table = self.table
+        if any(key.partition("_")[0] in POWERS for key in self._named):
+            return
+        for at in columns:
+            heading = table.headings[at]
+            unit = table.unit(at, "power", heading)
+            if unit and unit.quantity == "power" and re.search("[1-9]", "".join(table.texts(at))):
+                suffix = next((s for s, kw in KW_IN.items() if math.isclose(kw, unit.size)), "kw")
+                raise table.place.error(
+                    f"the column {shown(heading)} is a power, and is not read; beside the file's "
+                    f"name, give its key, as in load_{suffix} = {shown(heading)} or "
+                    f"generation_{suffix} = {shown(heading)}, or list it under ignore"
+                )
+
+    def refuse_if_it_adds_nothing(self) -> None:
+        """Of a further table of buses. Its point must lie in a column that is not read."""
+        added = (key.partition("_")[0] in POWERS or key in _EQUIPMENT for key in self.columns)
+        unread = [shown(heading) for at in self._rest() if (heading := self.table.headings[at])]
+        if unread and not any(added):
+            raise self.table.place.error(
+                f"it adds nothing to the buses, as {', '.join(unread)} are not read; beside the "
+                'file\'s name, give the key for a heading, as in load_mw = "HEADING"'
+            )
 
     def _refuse_unmodelled(self, columns: list[int]) -> None:
         table, neutral = self.table, _UNMODELLED.get(self._kind, {})
@@ -284,6 +335,8 @@ class Sheet:
                 return None
             cause = f"expected a number, got {shown(text)}; what is unknown cannot be taken for 0"
             raise self.table.at(row, column).error(cause)
+        if value and self._is_storage and self.table.headings[column] == _STORAGE_LIMITS.get(key):
+            return -value
         return value
 
     def each(self, read: Callable[[int], T], opened: Collection[int] = ()) -> list[tuple[Place, T]]:
@@ -314,8 +367,17 @@ class Sheet:
         return on
 
     def _in_service(self, row: int) -> bool:
-        states = (key for key in service.KEYS if key in self.columns)
-        return all(self.is_on(row, key) for key in states) and self.number(row, "weight") != 0
+        states = [
+            service.State(key, self.table.headings[at], self.text(row, key), self.is_on(row, key))
+            for key, at in self.columns.items()
+            if key in service.KEYS
+        ]
+        if (standing := service.standing(states)) is None:
+            raise self.table.at(row).error(
+                f"{listed([shown(one.heading) for one in states])} leave open whether it is "
+                "closed; list the one that does not count under ignore, beside the file's name"
+            )
+        return standing == "closed" and self.number(row, "weight") != 0
 
 
 @contextmanager

@@ -146,6 +146,11 @@ _FACTOR = re.compile(  # any that shares its brackets with nothing but the unit,
     rf"(?i)[(\[](({_TIMES} ?{_NUMBER}|{_NUMBER} ?{_TIMES}) ?@|{_NUMBER} ?@/(bit|count|digit|lsb)"
     rf"|@ ?(({_TIMES}|[/\u00f7]) ?{_NUMBER}| ({_STEP})))[)\]]"
 )
+_PLAIN_SCALE = re.compile(  # whether or not the heading has a unit
+    rf"(?i)[(\[](({_TIMES}|[/\u00f7]) ?({_STEP}|100+))[)\]]"
+    rf"|\b(scal(e|ed|ing)|(?<!power )(?<!load )factor|multipl\w+|divi\w+|gain)( by|[:=])? ?\d"
+    rf"|^(p|power|load|value) ?[(\[]{_NUMBER} ?[kmg]?w[)\]]$"  # no name for it to be the rating of
+)
 _LIKE_A_SYMBOL = re.compile(
     r"\[(?![A-Z][a-z]{3})[^\W\d_]{2,}\]"
     r"|.([a-z]{2}|[a-zμ][A-Z]\w*|\w+/(hr?|s|min|d|m[23]?)|[^\x00-\u024f]{1,4})."
@@ -213,7 +218,11 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
         if meant == "time" or (not named(bracket) and _LIKE_A_SYMBOL.fullmatch(bracket)):
             found.insert(0, (1, Unit(bracket[1:-1], "unknown")))
     best = [unit for rank, unit in found if rank == max(found)[0]]
-    if (best and scaled) or (meant == "time" and len({u.size for u in best}) > 1):
+    if (
+        (best and scaled)
+        or _PLAIN_SCALE.search(words)
+        or (meant == "time" and len({u.size for u in best}) > 1)
+    ):
         return Unit(heading, "unknown")
     return best[-1] if best else None
 

@@ -146,7 +146,7 @@ class IslandAnalysis(Struct, kw_only=True):
     range_mend: Mend | None  # makes it "full"; None if it is so, or if no links can
     naming: list[Naming]  # empty, like `stability`, under a baseline policy
     stability: Stability | None  # None above 64 controllers, too
-    rehearsal: Rehearsal | None = None  # only if it is stable, with safe steady states
+    rehearsal: Rehearsal | None = None  # only if it is stable
     unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]  # the first, those that events begin, and those with an extreme
     departures: list[ForeseenDeparture]

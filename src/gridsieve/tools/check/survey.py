@@ -75,10 +75,7 @@ def _range_mend(island: Island, links: graph.Graph, f: int) -> Mend | None:
 def _try_controllers(
     part: Scenario, stages: list[Stage], rounds: int, found: IslandAnalysis
 ) -> None:
-    hopeless = any(one.assumption == "steady_state" for one in found.departures)
-    rehearsed, opening = (
-        rehearsal.rehearse(part, rounds) if rounds and not hopeless else (None, None)
-    )
+    rehearsed, opening = rehearsal.rehearse(part, rounds) if rounds else (None, None)
     found.stability = stability.assess(part, stages, opening)
     found.rehearsal = rehearsed if found.stability.radius < 1 else None
 

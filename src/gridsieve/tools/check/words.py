@@ -351,6 +351,8 @@ def _closing(analysis: Analysis) -> Iterator[str]:
             f"Only the first {partly[0]} of {analysis.rounds} rounds were tried. "
             "Whether the promises hold after them, only a run shows."
         )
+    if large := [i.name for i in islands if i.policy == "screened" and i.stability is None]:
+        yield f"Too large for the controllers to be tried here: {', '.join(large)}."
     reasons: dict[str, list[str]] = defaultdict(list)
     for island in islands:
         for reason in _unpromised(island, analysis):
