@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from msgspec import structs
 
 from gridsieve import api, commission
-from gridsieve.control.sensing.doubts import refuted
+from gridsieve.control.readings.supposition import refuted
 from gridsieve.scenario.model import Scenario
 from studies.trials import KINDS, ROUGH, WEATHER, Plan, Tables, percentiles, running, table
 

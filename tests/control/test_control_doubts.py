@@ -8,8 +8,8 @@ from control_rig import NAMES, Rig, false_share
 
 from gridsieve.control.params import FLOOD_ROUNDS, READING_LIFE_ROUNDS
 from gridsieve.control.readings.reading import sign_reading, with_drop
+from gridsieve.control.readings.supposition import refuted
 from gridsieve.control.sample import Sample
-from gridsieve.control.sensing.doubts import refuted
 from gridsieve.control.sensing.sensors import Sensors
 
 ROUGH = {"converters": {"droop_error": 0.1, "lag_ms": 20.0}}

@@ -52,5 +52,6 @@ class Actuator(Attack):
                     sample.voltage_ripple,
                     sample.share_ripple,
                     sample.line_ripple,
+                    sample.opened,
                 )
         return sample

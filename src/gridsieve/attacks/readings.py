@@ -32,11 +32,17 @@ class Signer:
         self._shown: Sequence[Reading] = ()
 
     def offer(
-        self, *faces: Pair, doubts: Sequence[int] = (), far: float = 0.0, eager: bool = False
+        self,
+        *faces: Pair,
+        doubts: Sequence[int] = (),
+        far: float = 0.0,
+        eager: bool = False,
+        opened: int | None = None,
     ) -> None:
         """Sign these if a turn is open and, unless ``eager``, an honest node would call it news.
 
         The drops on its lines are true, but for placing their far ends ``far`` higher.
+        So are its contacts, unless ``opened`` is given.
         """
         attack = self._attack
         grid, me, date = attack.site.grid, attack.site.index, attack.controller.sensors.round
@@ -48,14 +54,15 @@ class Signer:
         if date < 0 or turn > grid.turn(me, date) + TURNS_AHEAD:
             return
         doubted = tuple(sorted(set(doubts).intersection(grid.witnessed[me]))) if doubts else ()
-        if eager or self._is_news(date, faces[0], doubted):
+        contacts = attack.controller.sensors.opened if opened is None else opened
+        if eager or self._is_news(date, faces[0], doubted, contacts):
             self._spent_turn, keys = turn, attack.keys
             head = keys.signing, grid, me, keys.generations[me], turn, date
             drops = attack.controller.links.flooding.drops()
             for place in range(len(grid.wired[me]) if far else 0):
                 drops = with_drop(drops, place, drop_at(drops, place) - far)
             self._signed = [
-                sign_reading(*head, bounded(voltage), bounded(share), doubted, drops)
+                sign_reading(*head, bounded(voltage), bounded(share), doubted, drops, contacts)
                 for voltage, share in faces
             ]
             self.hand_in(self._signed)
@@ -72,7 +79,7 @@ class Signer:
         packet.readings = [shown[face % len(shown)], *others] if shown else others
         fit(packet)
 
-    def _is_news(self, date: int, values: Pair, doubts: tuple[int, ...]) -> bool:
+    def _is_news(self, date: int, values: Pair, doubts: tuple[int, ...], opened: int) -> bool:
         if not self._signed:
             return True
         last = self._signed[0]
@@ -81,6 +88,7 @@ class Signer:
             or abs(bounded(values[1]) - last.share) > NEWS_SHARE
             or date - last.date >= HEARTBEAT_ROUNDS
             or doubts != last.doubts
+            or opened != last.opened
         )
 
 

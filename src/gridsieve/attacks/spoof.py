@@ -63,6 +63,7 @@ class Spoof(Attack):
             true.voltage_ripple,
             true.share_ripple,
             true.line_ripple,
+            true.opened,
         )
 
     def tamper(self, slot: int, packet: Packet) -> None:

@@ -13,7 +13,7 @@ from gridsieve.control.controller import Controller
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE, NOISE_SIGMAS, RANGE_WINDOW_ROUNDS
 from gridsieve.control.readings.reading import Reading
-from gridsieve.control.sensing.doubts import refuted
+from gridsieve.control.readings.supposition import refuted
 from gridsieve.control.sensing.ohm import ohm_room
 from gridsieve.control.site import Feeder
 from gridsieve.scenario.model import Event, Island, Scenario

@@ -12,6 +12,7 @@ from gridsieve.control.law.gains import Gains
 from gridsieve.control.site import Accuracy, Feeder, Grid, Make, Site
 from gridsieve.plant import kron
 from gridsieve.scenario import sheets
+from gridsieve.scenario.breakers import breakers, node_buses
 from gridsieve.scenario.model import Island, Scenario
 from gridsieve.scenario.robustness import is_robust
 from gridsieve.scenario.sheets import DataSheet
@@ -27,11 +28,13 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         nodes_at[bus].append(node)
     kw_per_siemens = island.volts * island.volts / 1000
     feeders: list[list[Feeder]] = [[] for _ in ratings]
-    for line in island.lines:
+    switchgear = breakers(island, scenario.control.f)
+    breaker_of = {line: number for number, one in enumerate(switchgear) for line in one.lines}
+    for number, line in enumerate(island.lines):
         for near, far in ((line.start, line.end), (line.end, line.start)):
             for node in nodes_at[near]:
                 resistance = line.ohm * ratings[node] / kw_per_siemens
-                feeders[node].append(Feeder(nodes_at[far], resistance))
+                feeders[node].append(Feeder(nodes_at[far], resistance, breaker_of.get(number, -1)))
     stated, limits = sheets.by_node(scenario, island), scenario.limits
     programmed = {node for program in scenario.programs for node in program.nodes}
     impedances = _impedances(island, [sheet.droop for sheet in stated], kw_per_siemens)
@@ -55,6 +58,9 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         programmed=[node in programmed for node in island.nodes],
         links=island.neighbors(),
         feeders=feeders,
+        buses=node_buses(island),
+        breakers=[one.ends for one in switchgear],
+        watchers=[list(one.watchers) for one in switchgear],
         impedances=impedances,
         phase=crc32(island.name.encode()),
     )

@@ -7,7 +7,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.wire.frame import Frame
 
-STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
+STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")
 
 
 class Commit(NamedTuple):

@@ -24,6 +24,8 @@ FAULT_SHARE: Final = 0.15
 """An ammeter or a forgery that is off by more must be named."""
 FAULT_VOLTAGE: Final = 0.02
 """The same for a voltmeter."""
+DARK_VOLTAGE: Final = 0.1
+"""Under this, a node at whose bus nothing flows must say that it is dark."""
 NOISE_SIGMAS: Final = 4.0
 """A healthy sensor's noise is cut off here."""
 LINK_ROUNDS: Final = 7

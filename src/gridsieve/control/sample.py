@@ -20,6 +20,8 @@ class Sample:
     The readings are of the round's last instant. A ripple is how far one ranged within the round,
     from peak to peak; that of the lines is the greatest of theirs. It is 0 if the plant has no
     dynamics, or does not tell.
+
+    ``opened`` has a bit for each of the node's ``grid.contacts``, set while that reads open.
     """
 
     def __init__(
@@ -35,6 +37,7 @@ class Sample:
         voltage_ripple: float = 0.0,
         share_ripple: float = 0.0,
         line_ripple: float = 0.0,
+        opened: i64 = 0,
     ) -> None:
         self.round = round
         self.voltage = voltage
@@ -47,6 +50,7 @@ class Sample:
         self.voltage_ripple = voltage_ripple
         self.share_ripple = share_ripple
         self.line_ripple = line_ripple
+        self.opened = opened
 
     @property
     def lines(self) -> list[float]:

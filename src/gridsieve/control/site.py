@@ -43,10 +43,11 @@ def place_of(node: i64, nodes: list[int]) -> i64:
 class Feeder:
     """A line as seen from a node at one of its ends."""
 
-    def __init__(self, ends: list[int], resistance: float) -> None:
+    def __init__(self, ends: list[int], resistance: float, breaker: i64) -> None:
         self.ends = ends  # the nodes at the other end: a converter's, or any number of meters
         self.far: i64 = ends[0] if ends else -1  # the first of them
         self.resistance = resistance  # as stated, per unit of the near node
+        self.breaker = breaker  # its number, or -1 if the line leads to no other node
 
 
 @final
@@ -165,6 +166,9 @@ class Grid:
         programmed: list[bool],
         links: list[list[int]],
         feeders: list[list[Feeder]],
+        buses: list[int],
+        breakers: list[tuple[int, int]],
+        watchers: list[list[int]],
         impedances: list[float],
         phase: i64,
     ) -> None:
@@ -195,6 +199,13 @@ class Grid:
             [bytes([len(row), *row]).ljust(self.link_row_bytes) for row in links]
         )
         self.feeders = feeders
+        self.buses = buses  # the number of each node's
+        self.breakers = breakers  # the buses that each joins
+        self.watchers = watchers  # by breaker: the nodes that its contact is wired to
+        self.contacts: list[list[int]] = [[] for _ in ratings]  # the breakers that a node watches
+        for breaker, nodes in enumerate(watchers):
+            for node in nodes:
+                self.contacts[node].append(breaker)
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
         self.impedances = vec[float](impedances)
         self.phase = phase  # so that the islands of a fleet do not all sync at once

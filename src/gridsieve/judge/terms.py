@@ -52,4 +52,4 @@ OK: Final = 0
 DEGRADED: Final = 1
 JOINING: Final = 2
 SENSOR_FAULT: Final = 3
-STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault")
+STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")

@@ -58,8 +58,13 @@ def _share_error(message: Message) -> float:
     return clip(error, least, most)
 
 
+def _has_flags_after_3(packet: Packet) -> bool:
+    return any(each.opened for each in packet.readings)
+
+
 def _has_flags_after_2(packet: Packet) -> bool:
-    return packet.message.overdraws or any(each.drops & FROZEN for each in packet.readings)
+    frozen = any(each.drops & FROZEN for each in packet.readings)
+    return packet.message.overdraws or frozen or _has_flags_after_3(packet)
 
 
 class Law(NamedTuple):
@@ -69,4 +74,4 @@ class Law(NamedTuple):
     has_unknown_flags: Callable[[Packet], bool] = lambda _: False
 
 
-EARLIER_LAWS = {2: Law(_Screened2, _has_flags_after_2)}
+EARLIER_LAWS = {2: Law(_Screened2, _has_flags_after_2), 3: Law(Screened, _has_flags_after_3)}

@@ -1,4 +1,4 @@
-"""Where a correct controller takes an island: equal shares, and a nominal mean voltage."""
+"""Where a correct controller takes each section: equal shares, and a nominal mean voltage."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ from mypy_extensions import i64
 
 from gridsieve.plant.circuit import TOLERANCE, Circuit, line_ends
 from gridsieve.plant.mesh import Mesh, zeros
+from gridsieve.scenario.breakers import joined_buses
 from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
 
 if TYPE_CHECKING:
@@ -25,50 +26,64 @@ class SteadyState:
     def __init__(self, island: Island, ohms: list[float], schedule: Schedule) -> None:
         self.circuit = Circuit(island, ohms, schedule)
         self._mesh = Mesh(len(island.buses), line_ends(island), self.circuit.conductance)
-        # The currents will sum to zero, so this one path to ground carries nothing.
-        self._ground = zeros(len(island.buses))
-        self._ground[0] = self.circuit.rating[0]
+        self._island, self._schedule = island, schedule
+        self._rewirings: i64 = -1
+        self._fed: list[list[int]] = []  # the buses of each section that has a converter
 
     def find(self) -> float | None:
         """The share of the converters that no limit of their own holds, even if it is over 1.5.
 
-        None if those limits leave too little, or if it takes a brownout. Each pass splits the
-        loads' currents among the converters, and sends them through the lines.
+        Of several sections, that is the most loaded one's, and those without a converter are left
+        at nominal. None if the limits leave too little, or if it takes a brownout. Each pass splits
+        the loads' currents among the converters, and sends them through the lines.
         """
+        if self._rewirings != self._schedule.rewirings:
+            self._rewire()
         circuit = self.circuit
-        circuit.rewire()
-        self._mesh.wire(circuit.conductance)
-        self._mesh.factor(self._ground)
         voltage, rating = circuit.voltage, circuit.rating
-        buses: i64 = len(voltage)
-        converters: i64 = len(rating)
-        values = zeros(buses)
-        for bus in range(buses):
-            voltage[bus] = 1.0
+        sources = [[bus for bus in buses if bus < len(rating)] for buses in self._fed]
+        values = zeros(len(voltage))
+        for at in range(i64(len(voltage))):
+            voltage[at] = 1.0
         for _ in range(_PASSES):
-            for bus in range(buses):
-                values[bus] = -circuit.load(bus)[0]
-            share = self._split(-fsum(values))
-            if share is None:
-                return None
-            for bus in range(converters):
-                values[bus] += circuit.share[bus] * rating[bus]
+            greatest = change = 0.0
+            for buses, converters in zip(self._fed, sources, strict=True):
+                for bus in buses:
+                    values[bus] = -circuit.load(bus)[0]
+                share = self._split(converters, -fsum([values[bus] for bus in buses]))
+                if share is None:
+                    return None
+                if abs(share) > abs(greatest):
+                    greatest = share
+                for bus in converters:
+                    values[bus] += circuit.share[bus] * rating[bus]
             self._mesh.solve(values)
-            shift = 1.0 - fsum(values[:converters]) / float(converters)
-            change = 0.0
-            for bus in range(buses):
-                change = max(change, abs(values[bus] + shift - voltage[bus]))
-                voltage[bus] = values[bus] + shift
+            for buses, converters in zip(self._fed, sources, strict=True):
+                shift = 1.0 - fsum([values[bus] for bus in converters]) / float(len(converters))
+                for bus in buses:
+                    change = max(change, abs(values[bus] + shift - voltage[bus]))
+                    voltage[bus] = values[bus] + shift
             if change <= TOLERANCE:
-                return None if circuit.browned_out() else share
+                return None if circuit.browned_out() else greatest
         return None
 
-    def _split(self, total: float) -> float | None:
+    def _rewire(self) -> None:
+        """A section's currents will sum to zero, so its one path to ground carries nothing."""
+        circuit, self._rewirings = self.circuit, self._schedule.rewirings
+        circuit.rewire()
+        sections = joined_buses(self._island, [count == 0 for count in self._schedule.openings])
+        self._fed = [buses for buses in sections if buses[0] < len(circuit.rating)]
+        ground = zeros(len(circuit.voltage))
+        for buses in sections:
+            ground[buses[0]] = circuit.rating[0]
+        self._mesh.wire(circuit.conductance)
+        self._mesh.factor(ground)
+
+    def _split(self, free: list[int], total: float) -> float | None:
         """Set the shares, as equal as the limits allow, that give this current. Return theirs."""
         circuit = self.circuit
         floors = [-_BEYOND if floor <= -CURRENT_LIMIT else floor for floor in circuit.floor]
         ceilings = [_BEYOND if top >= CURRENT_LIMIT else top for top in circuit.ceiling]
-        free = list(range(len(floors)))
         while free:
             share = total / fsum([circuit.rating[bus] for bus in free])
             for bus in free:

@@ -231,7 +231,7 @@ class IslandRows:
     def _rounds(self, grid: NDArray[Any], ran: NDArray[np.bool_]) -> pa.RecordBatch:
         rows = grid.ravel() if ran.all() else grid.ravel().compress(ran.ravel())
         values = {name: rows[name].copy() for name in layouts.ROW.names or ()}
-        joining = values["status"] == STATUSES.index("joining")
+        abstains = np.isin(values["status"], [STATUSES.index("joining"), STATUSES.index("dark")])
         faulty = values["status"] == STATUSES.index("sensor_fault")
         self.traced |= bool(values["version"].any())
         return batch(
@@ -239,8 +239,8 @@ class IslandRows:
             numbers(values["round"].astype(np.int64) - 1),
             words(np.nonzero(ran)[1], self._nodes),
             words(values["status"], self._statuses),
-            numbers(values["est_voltage"], joining | faulty & np.isnan(values["est_voltage"])),
-            numbers(values["est_share"], joining | faulty & np.isnan(values["est_share"])),
+            numbers(values["est_voltage"], abstains | faulty & np.isnan(values["est_voltage"])),
+            numbers(values["est_share"], abstains | faulty & np.isnan(values["est_share"])),
             numbers(values["setpoint"], np.isnan(values["setpoint"])),
             numbers(values["committed"], np.isnan(values["committed"])),
             numbers(values["heard"].astype(np.int32)),

@@ -43,6 +43,7 @@ ATTACKS: Final = {
     "byzantine": Traits(accuses=True, must_lie=False, fuzz_weight=8, search_weight=24),
     # It is drawn as false data on its channel.
     "actuator": Traits(VALUES, shaped=True, drives=True, fuzz_weight=0, search_weight=0),
+    "breaker": Traits(must_lie=False, fuzz_weight=0),  # the fuzzer draws it with its splits
 }
 PLUG_IN: Final = Traits((*VALUES, "age", "direction"), accuses=True)
 _NO_ATTACK: Final = Traits(must_lie=False)

@@ -16,6 +16,7 @@ from gridsieve.scenario.place import Place, absolute, shown
 from gridsieve.scenario.waveform import SHAPES
 
 SENSORS = ("voltage", "current", "line")
+CONTACT_FAULTS = ("stuck", "dead")  # a contact has no size to be off by
 CRASH_DISKS = ("keep", "unsynced", "old", "empty", "damaged")
 SLOW_DISK_MS = 500.0
 
@@ -106,7 +107,9 @@ def _complete(
     if event.shape is not None:
         (place / "shape").choose("shape", event.shape, SHAPES)
     if "sensor" in own:
-        (place / "sensor").choose("sensor", event.sensor, SENSORS)
+        (place / "sensor").choose("sensor", event.sensor, (*SENSORS, "contact"))
+    if event.sensor == "contact":
+        (place / "fault").choose("fault of a contact", event.fault, CONTACT_FAULTS)
     (place / "disk").choose("disk", event.disk, CRASH_DISKS)
     if event.direction not in (None, 1, -1):
         raise (place / "direction").error(f"expected 1 or -1, got {event.direction}")

@@ -174,6 +174,12 @@ def check(
                     raise locate(key, number).error(cause)
             if a == b:
                 raise locate(key, number).error(f"joins bus {a!r} to itself")
+    nodes = set(island.node_names)
+    for number, line in enumerate(island.lines):
+        for name in line.watchers or ():
+            if name not in nodes and name not in idle:
+                raise (locate("lines", number) / "watchers").unknown("node", name, nodes)
+        line.watchers = [name for name in line.watchers or () if name in nodes] or None
     island.lines = [line for line in island.lines if idle.isdisjoint((line.start, line.end))]
     island.links = distinct(filter(idle.isdisjoint, island.links))
     _check_crowding(lines, limits.LINES_PER_BUS, "lines", place)

@@ -128,6 +128,7 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True)
     end: str = field(name="to")
     ohm: Positive  # what controllers are told; the plant draws the true value
     inductance_uh: Size | None = None  # left out: by its resistance
+    watchers: list[str] | None = None  # the nodes that see its breaker; left out, the nearest
 
 
 class Meter(OwnSensors, kw_only=True):

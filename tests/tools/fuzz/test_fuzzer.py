@@ -12,6 +12,7 @@ from msgspec import structs
 from gridsieve import api, scenario
 from gridsieve.errors import InputError
 from gridsieve.scenario import events, kinds
+from gridsieve.scenario.breakers import sections
 from gridsieve.scenario.false_data import CHANNELS
 from gridsieve.scenario.model import Bus
 from gridsieve.scenario.waveform import SHAPES
@@ -20,6 +21,7 @@ from gridsieve.tools.fuzz import bounds, campaign
 from gridsieve.tools.fuzz.cases import generate_wide
 from gridsieve.tools.fuzz.hardware import add_hardware
 from gridsieve.tools.fuzz.shrink import shrink
+from gridsieve.tools.fuzz.splits import add_splits, closed_lines
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, keep
 
 
@@ -31,6 +33,11 @@ def many():
 @pytest.fixture(scope="module")
 def channeled():
     return [fuzz.generate(seed, channels=True) for seed in range(80)]
+
+
+@pytest.fixture(scope="module")
+def split(many):
+    return [add_splits(case) for case in many[:60]]
 
 
 def test_a_seed_gives_one_scenario_and_a_file_can_hold_it(many, tmp_path):
@@ -49,8 +56,8 @@ def test_the_hardware_draw_covers_each_key_of_a_bus_and_leaves_the_rest_of_a_see
     assert drawn == set(Bus.__struct_fields__)
 
 
-def test_scenarios_stay_inside_the_assumptions(many, channeled):
-    for case in many + channeled:
+def test_scenarios_stay_inside_the_assumptions(many, channeled, split):
+    for case in many + channeled + split:
         (island,) = case.islands
         graph = nx.Graph((f"isle/{a}", f"isle/{b}") for a, b in island.links)
         assert set(graph) == set(island.nodes)
@@ -86,8 +93,8 @@ def test_the_draw_of_channels_covers_each_in_each_shape_and_in_a_duty_cycle(many
     assert cycled > channels | {"cut", "link", "crash", "pause"}
 
 
-def test_scenarios_cover_every_kind_of_event_and_island(many, channeled):
-    happened = [event for case in many + channeled for event in case.events]
+def test_scenarios_cover_every_kind_of_event_and_island(many, channeled, split):
+    happened = [event for case in many + channeled + split for event in case.events]
     assert {event.do for event in happened} == set(events.KINDS)
     assert {event.attack for event in happened} == {None, *events.ATTACKS}
     assert {event.disk for event in happened} == set(events.CRASH_DISKS)
@@ -109,6 +116,21 @@ def test_scenarios_cover_every_kind_of_event_and_island(many, channeled):
     assert {
         count == len(case.islands[0].nodes) for count, case in zip(bars, many, strict=True) if count
     } == {True, False}
+
+
+def test_the_draw_of_splits_parts_nodes_and_spoils_their_contacts(many, split):
+    found = Counter()
+    for plain, case in zip(many, split, strict=False):
+        (island,) = case.islands
+        assert [event for event in case.events if event in plain.events] == plain.events
+        added = [event for event in case.events if event not in plain.events]
+        found.update({(event.attack or event.sensor or event.do, event.fault) for event in added})
+        for event in added:
+            labels = sections(island, closed_lines(island, case.events, event.at))
+            found["parted"] += event.do == "line" and len(set(labels[: island.size])) > 1
+    kinds = {(kind, None) for kind in ("line", "cut", "trip", "breaker")}
+    assert found.keys() == {"parted", ("contact", "stuck"), ("contact", "dead"), *kinds}
+    assert found["parted"] >= 30
 
 
 def test_liars_sit_on_cuts_and_large_converters_and_come_as_the_largest_minority(many):

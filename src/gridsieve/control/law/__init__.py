@@ -5,4 +5,4 @@ from typing import Final
 # Of all that a stored proof rests on: the layout of a message, its estimates' rule, the setpoint's
 # and the room around the droop line. A run names it. To change any of them, raise this, keep the
 # old piece in ``legacy.laws``, and add a sample to tests/formats.
-LAW: Final = 3
+LAW: Final = 4

@@ -55,8 +55,10 @@ class GainSchedule:
         in_step = gains.slope / gains.shares[message.sender] if free else 1.0
         low = high = 0.0
         heard = False
+        entries, is_whole = own.board.entries, own.board.members == self._grid.size
         for neighbor in own.neighbors:
-            if neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
+            member = is_whole or entries[neighbor.index].member
+            if member and neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
                 if not (neighbor.trusted and neighbor.message.steering):
                     return
                 gap = neighbor.message.share - message.share

@@ -15,10 +15,12 @@ class Entry:
         self.voltage = 0.0
         self.share = 0.0
         self.drops: i64 = 0
+        self.opened: i64 = 0
         self.my_voltage = 0.0
         self.my_share = 0.0
         self.delay: i64 = 0  # the rounds that its reading took to come
         self.converts = converts  # its node is no meter
+        self.member = True  # of this node's section
         self.live = False  # it has a reading that is neither too old nor void
         self.left_out = False  # its node is named, or isolated by more than f
         self.excluded = False  # the latter
@@ -30,3 +32,6 @@ class Entry:
 
     def is_heard(self) -> bool:
         return self.live and not self.left_out
+
+    def is_heard_here(self) -> bool:
+        return self.member and self.is_heard()

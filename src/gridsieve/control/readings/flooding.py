@@ -30,7 +30,6 @@ from gridsieve.control.readings.reading import (
     DROPS,
     FROZEN,
     GENERATION,
-    ORIGIN,
     READING_WORDS,
     SHARE,
     TURN,
@@ -42,6 +41,8 @@ from gridsieve.control.readings.reading import (
     in_turn,
     is_news,
     is_on_beat,
+    opened_in,
+    origin_in,
     reading_at,
     say_the_same,
     sign_reading,
@@ -138,6 +139,7 @@ class Flooding:
         self._spent_turn: i64 = NEVER
         self._even_at: i64 = 0
         self._news_at: i64 = NEVER  # the date of the last that it signed
+        self._unions: i64 = 0  # the board's, when it last signed
         self._restless = False  # news comes more often than heartbeats, which then need no beat
         # At the island's start all have news at once, and time to spare. They sign in the order
         # of their turns, and once more when the voltage is restored, before any borrows a turn.
@@ -191,7 +193,7 @@ class Flooding:
         gapless = packet.message.incarnation == link.incarnation and packet.after <= link.received
         for row in range(packet.rows):
             words, at = frame.words, packet.row_at(row)
-            node = i64(words[at + ORIGIN])
+            node = origin_in(words, at)
             generation = float(self._keyring.generations[node])
             if words[at + DATE] > float(round) or words[at + GENERATION] > generation:
                 gapless = False  # so it will come again
@@ -215,10 +217,11 @@ class Flooding:
 
         Beside a converter that does not follow, the others can leave the aim only by what their
         readings move it. So while shares stay uneven, no turn goes unused.
+        When sections have joined, each one's old readings say nothing of the other's voltage.
         All islands start at once, so a node that is then short of time borrows no turn for news.
         """
         grid, me, date = self._site.grid, self._site.index, self._sensors.round
-        last, doubts = self.mine, self._doubts.mine(round)
+        last, doubts, opened = self.mine, self._doubts.mine(round), self._sensors.opened
         if not self._board.uneven:
             self._even_at = round
         news = last is not None and is_news(last, grid, date, voltage, share)
@@ -230,6 +233,8 @@ class Flooding:
             or (not self._restless and is_on_beat(last, grid, date))
             or last.date < self._doubts.summoned_at
             or (round - self._even_at > FLOOD_ROUNDS and grid.turn(me, date) > self._spent_turn)
+            or opened != last.opened
+            or self._unions != self._board.unions
             or self.frozen != (last.drops & FROZEN != 0)
             or (doubts is not last.doubts and doubts != last.doubts)
         ):
@@ -238,12 +243,12 @@ class Flooding:
         turn = max(self._spent_turn + 1, open_turn)
         last_turn = open_turn + TURNS_AHEAD if date >= self._borrows_from else open_turn
         if turn <= last_turn and date >= self._signs_from:
-            self._spent_turn = turn
+            self._spent_turn, self._unions = turn, self._board.unions
             self._restless = news and date - self._news_at < HEARTBEAT_ROUNDS
             self._news_at = date if news else self._news_at
             key, generation = self._keyring.signing, self._keyring.generations[me]
             reading = sign_reading(
-                key, grid, me, generation, turn, date, voltage, share, doubts, self.drops()
+                key, grid, me, generation, turn, date, voltage, share, doubts, self.drops(), opened
             )
             note_signature(key, reading.signed)
             origin = self._origins[me]
@@ -361,7 +366,9 @@ class Flooding:
         rows, at, grid, sensors = self._rows, origin.spare_row, self._site.grid, self._sensors
         node, turn, date = origin.index, i64(rows[at + TURN]), i64(rows[at + DATE])
         voltage, share, drops = rows[at + VOLTAGE], rows[at + SHARE], i64(rows[at + DROPS])
-        self._doubts.watch_reading(node, date, voltage, doubts_in(rows, at, grid))
+        doubts, opened = doubts_in(rows, at, grid), opened_in(rows, at)
+        self._doubts.watch_reading(node, date, voltage, doubts)
+        self._doubts.watch_contacts(node, date, opened, doubts)
         if self._doubts.needs_witnesses():
             self._doubts.hear_witness(reading_at(rows, at, grid))
         origin.two_faced = turn == origin.turn
@@ -374,6 +381,7 @@ class Flooding:
             origin.row, origin.turn, origin.holders = at, turn, holders
             my_voltage, my_share = sensors.steady_voltage_at(date), sensors.share_at(date)
             self._board.post(node, date, voltage, share, drops, my_voltage, my_share, round - date)
+            self._board.post_contacts(node, opened)
         self._append_to_log(origin)
         for slot in range(i64(len(self._receipts))):
             if not origin.news_for >> slot & 1:

@@ -1,4 +1,4 @@
-"""The island's voltages as the board shows them, with stand-ins for the absent and the disputed.
+"""The section's voltages as the board shows them, with stand-ins for the absent and the disputed.
 
 An *offset* is a node's voltage less this node's own at the same date.
 """
@@ -15,6 +15,7 @@ from gridsieve.control.readings.reading import drop_at
 from gridsieve.control.site import Grid
 
 _UNREACHED: Final = -1
+_ELSEWHERE: Final = -2  # in another section
 
 
 @final
@@ -28,7 +29,8 @@ class Profile:
         self._entries = entries
         # For the mean, which would otherwise fetch every entry in every round.
         self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
-        self._doubtful = vec[bool]([False] * size)  # it has stand-ins, or is disputed
+        self._doubtful = vec[bool]([False] * size)  # it has stand-ins, is disputed or elsewhere
+        self._converters = float(grid.converters)  # in the section
         # A voltage that does not count in full has the nearest that do as its stand-ins.
         self._lines_away = vec[i64]([0] * size)  # from those
         self._outward = vec[i64]()  # the nodes that have some, the nearest first
@@ -52,6 +54,8 @@ class Profile:
             voltage = plain[2 * node]
             offset = clip(voltage, floor, ceiling) - plain[2 * node + 1]
             if doubtful[node]:
+                if self._lines_away[node] == _ELSEWHERE:
+                    continue
                 offset = self._stand_in(node, offset, median_offset)
             else:
                 low, high = min(low, offset), max(high, offset)
@@ -59,17 +63,18 @@ class Profile:
                     low_inside, high_inside = min(low_inside, offset), max(high_inside, offset)
             if node < grid.converters:
                 total += offset
-        self.mean_offset = mean = total / float(grid.converters)
+        self.mean_offset = mean = total / self._converters if self._converters else median_offset
         self.low_offset, self.high_offset = min(mean, low), max(mean, high)
         self.low_inside_offset = min(mean, low_inside)
         self.high_inside_offset = max(mean, high_inside)
 
     def find_stand_ins(self) -> None:
-        any_disputed = False
+        any_disputed, self._converters = False, 0.0
         for node in range(self._grid.size):
             entry = self._entries[node]
-            heard = entry.is_heard()
-            self._lines_away[node] = i64(0) if heard else i64(_UNREACHED)
+            heard = entry.is_heard_here()
+            self._lines_away[node] = 0 if heard else _UNREACHED if entry.member else _ELSEWHERE
+            self._converters += float(entry.member and entry.converts)
             self._blamed[node] = self._astray[node] = False
             self._doubtful[node] = entry.disputed or not heard
             any_disputed |= heard and entry.disputed
@@ -80,13 +85,14 @@ class Profile:
     def _weigh_disputes(self) -> None:
         """A disputed voltage needs no stand-in if an undisputed one bears it out.
 
-        Liars side by side bear each other out too, so that counts only in the bulk of the island,
+        Liars side by side bear each other out too, so that counts only in the bulk of the section,
         or where the fewest lies that explain the disputes are all of its opponents'.
         """
         entries, wired, size = self._entries, self._grid.wired, self._grid.size
-        disputed = [entry.is_heard() and entry.disputed for entry in entries]
-        tied = _tied_to_most(wired, disputed)
-        sound = [entry.is_heard() and not entry.disputed for entry in entries]
+        disputed = [entry.is_heard_here() and entry.disputed for entry in entries]
+        members = {node for node, entry in enumerate(entries) if entry.member}
+        tied = _tied_to_most(wired, members, disputed)
+        sound = [entry.is_heard_here() and not entry.disputed for entry in entries]
         borne_out = [any(sound[far] for far in row) for row in wired]
         blamed = _blamed(wired, disputed, borne_out)
         for node in range(size):
@@ -133,7 +139,7 @@ class Profile:
         rows, first = self._grid.wired_rows, node * self._grid.wired_row_bytes
         for end in range(i64(rows[first])):
             far, place = i64(rows[first + 2 * end + 1]), i64(rows[first + 2 * end + 2])
-            if self._entries[far].is_heard() if astray else self._lines_away[far] == 0:
+            if self._entries[far].is_heard_here() if astray else self._lines_away[far] == 0:
                 offset = self.offset(far, drop_at(self._entries[far].drops, place))
                 low, high = min(low, offset), max(high, offset)
         return low, high
@@ -151,19 +157,19 @@ def _blamed(wired: list[list[int]], disputed: list[bool], borne_out: list[bool])
     ]
 
 
-def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:
-    """Who is in a part of over half of the island, with the lines between disputed nodes cut."""
-    unseen = set(range(len(wired)))
-    while 2 * len(unseen) > len(wired):
+def _tied_to_most(wired: list[list[int]], members: set[int], disputed: list[bool]) -> list[bool]:
+    """Who is in a part of over half of the members, with the lines between disputed nodes cut."""
+    unseen = set(members)
+    while 2 * len(unseen) > len(members):
         part = [unseen.pop()]
         for near in part:
             for far in wired[near]:
                 if far in unseen and not (disputed[near] and disputed[far]):
                     unseen.remove(far)
                     part.append(far)
-        if 2 * len(part) > len(wired):
-            members = set(part)
-            return [node in members for node in range(len(wired))]
+        if 2 * len(part) > len(members):
+            bulk = set(part)
+            return [node in bulk for node in range(len(wired))]
     return [False] * len(wired)
 
 

@@ -26,7 +26,7 @@ from gridsieve.control.wire.seal import sign
 MOST_ROUNDS: Final = 1 << 48
 # The words of a reading, after its signature. The first byte of an origin is 0, and so no
 # signature of a reading is also one of a record.
-ORIGIN: Final = 8
+ORIGIN: Final = 8  # its index, and in the bits above that its contacts, as in a ``Sample``
 GENERATION: Final = ORIGIN + 1  # of the origin's key
 TURN: Final = ORIGIN + 2
 DATE: Final = ORIGIN + 3  # the round of the sample
@@ -35,6 +35,7 @@ SHARE: Final = ORIGIN + 5
 DOUBTS: Final = ORIGIN + 6
 DROPS: Final = ORIGIN + 7
 READING_WORDS: Final = ORIGIN + 8
+_INDEX_BITS: Final = 8
 
 # One word holds the voltage drops to the first few of ``grid.wired``, as a signed byte each.
 _MOST_DROPS: Final = 6
@@ -53,10 +54,11 @@ class Reading:
         if not is_reading(words, 0, grid):
             raise Malformed("a word of a reading is out of range")
         self.words = words
-        self.origin, self.generation = i64(words[ORIGIN]), i64(words[GENERATION])
+        self.origin, self.generation = origin_in(words, 0), i64(words[GENERATION])
         self.turn, self.date = i64(words[TURN]), i64(words[DATE])
         self.voltage, self.share = words[VOLTAGE], words[SHARE]
         self.doubts, self.drops = doubts_in(words, 0, grid), i64(words[DROPS])
+        self.opened = opened_in(words, 0)
 
     @property
     def signed(self) -> bytes:
@@ -69,23 +71,34 @@ def reading_at(words: vec[float], at: i64, grid: Grid) -> Reading:
 
 def is_reading(words: vec[float], at: i64, grid: Grid) -> bool:
     """Whether the row is well-formed, whoever signed it."""
-    origin, doubts = words[at + ORIGIN], words[at + DOUBTS]
+    if not is_whole(words[at + ORIGIN], MOST_ROUNDS):
+        return False
+    origin, opened, doubts = origin_in(words, at), opened_in(words, at), words[at + DOUBTS]
     return (
-        is_whole(origin, float(grid.size - 1))
+        origin < grid.size
+        and (opened == 0 or opened >> len(grid.contacts[origin]) == 0)
         and is_whole(words[at + GENERATION], MOST_ROUNDS)
         and is_whole(words[at + TURN], MOST_ROUNDS)
         and is_whole(words[at + DATE], MOST_ROUNDS)
         and is_whole(words[at + DROPS], 2 * FROZEN - 1)
         and abs(words[at + VOLTAGE]) <= LARGEST
         and abs(words[at + SHARE]) <= LARGEST
-        and (doubts == 0.0 or whole(doubts, (1 << len(grid.witnessed[i64(origin)])) - 1) >= 0)
+        and (doubts == 0.0 or whole(doubts, (1 << len(grid.witnessed[origin])) - 1) >= 0)
     )
+
+
+def origin_in(words: vec[float], at: i64) -> i64:
+    return i64(words[at + ORIGIN]) & (1 << _INDEX_BITS) - 1
+
+
+def opened_in(words: vec[float], at: i64) -> i64:
+    return i64(words[at + ORIGIN]) >> _INDEX_BITS
 
 
 def doubts_in(words: vec[float], at: i64, grid: Grid) -> tuple[int, ...]:
     if words[at + DOUBTS] == 0.0:
         return ()
-    bits, witnessed = i64(words[at + DOUBTS]), grid.witnessed[i64(words[at + ORIGIN])]
+    bits, witnessed = i64(words[at + DOUBTS]), grid.witnessed[origin_in(words, at)]
     return tuple(sorted([node for k, node in enumerate(witnessed) if bits >> k & 1]))
 
 
@@ -172,13 +185,14 @@ def sign_reading(
     share: float,
     doubts: tuple[int, ...],
     drops: i64 = 0,
+    opened: i64 = 0,
 ) -> Reading:
     bits: i64 = 0
     if doubts:
         bits = sum([1 << k for k, node in enumerate(grid.witnessed[origin]) if node in doubts])
     payload = vec[float](
         [
-            float(origin),
+            float(origin | opened << _INDEX_BITS),
             float(generation),
             float(turn),
             float(date),

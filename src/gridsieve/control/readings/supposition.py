@@ -56,3 +56,16 @@ class Supposition:
     def refuted(self) -> bool:
         """Whether that takes in the healthy node itself, or half of the island."""
         return self.takes_in_the_healthy() or 2 * self.reachable >= self._grid.size
+
+
+def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
+    """Whether ``node`` cannot be healthy, as its opponents cannot all be compromised.
+
+    One opponent is never enough: it may only have a broken line sensor.
+    """
+    if len(opponents) < 2:
+        return False
+    supposed = Supposition(grid, node)
+    for opponent in opponents:
+        supposed.add(opponent)
+    return supposed.refuted()

@@ -39,7 +39,7 @@ class Survey:
     def __init__(self, site: Site) -> None:
         self.date: i64 = NEVER  # of the oldest reading
         self.low_voltage, self.high_voltage = inf, -inf  # safe for this node
-        self.common_low, self.common_high = inf, -inf  # voltages that all on the board may report
+        self.common_low, self.common_high = inf, -inf  # voltages that all of the section may report
         # Robust links always leave such a voltage, unless nodes are missing. This is then the one
         # nearest to nominal between the groups that cannot follow each other.
         self.compromise = nan
@@ -155,6 +155,6 @@ class Survey:
         common = -inf
         for node in range(self._grid.size):
             entry = board.entries[node]
-            if entry.counted:
+            if entry.counted and entry.member:
                 common = max(common, min(self._ends[node], sign * entry.voltage))
         return sign * (inf if common == -inf else common)

@@ -32,18 +32,19 @@ class Vouching:
         self._grid, self._me, self._entries = grid, me, entries
         self._minority = (grid.size - 1) >> 1
         self._spare: i64 = 0
+        self._members_minority = self._minority
         self._answers = vec[float]([nan] * _ANSWERS)
         self._supposed = Supposition(grid, me)
         self._order = Tournament(grid.size)  # by the newest values, times the sign of an end
 
-    def reset(self, spare: i64) -> None:
+    def reset(self, spare: i64, members_minority: i64) -> None:
         """The board has changed. It counts so many nodes more than a healthy majority has on it."""
-        self._spare = max(spare, 0)
+        self._spare, self._members_minority = max(spare, 0), members_minority
         for at in range(_ANSWERS):
             self._answers[at] = nan
 
     def share(self, end: float) -> float:
-        """How far the node may steer its share."""
+        """How far the node may steer its share, by its section's."""
         return self._answer(_SHARE, end)
 
     def voltage(self, end: float) -> float:
@@ -62,10 +63,13 @@ class Vouching:
         values = order.values
         for node in range(size):
             entry = entries[node]
-            present = entry.counted and not entry.hijacked if of_voltage else entry.live
-            newest = entry.voltage if of_voltage else entry.share
-            supposed.in_reach[node], values[node] = present, sign * newest if entry.counted else inf
-        most_liars = min(self._minority, self._spare) if of_voltage else self._minority
+            if of_voltage:
+                supposed.in_reach[node] = entry.counted and not entry.hijacked
+                values[node] = sign * entry.voltage if entry.counted else inf
+            else:
+                supposed.in_reach[node] = entry.live and entry.member
+                values[node] = sign * entry.share if entry.counted and entry.member else inf
+        most_liars = min(self._minority, self._spare) if of_voltage else self._members_minority
         values[self._me] = inf  # its own entry is an old sample
         order.play()
         supposed.clear()

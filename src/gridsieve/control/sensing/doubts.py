@@ -1,9 +1,10 @@
 """Doubts, and whom they name. A healthy node never doubts a healthy one.
 
 A node doubts the far end of a line whose reading breaks Ohm's law against its own sample of that
-date, a neighbor whose setpoint is not where its last message left it, and itself while its own
-sample is off its droop line. Doubts travel in signed readings. One end of each is compromised,
-but a doubt does not say which, so a node is named only if its opponents cannot all be.
+date, a far end or neighbor that read a breaker otherwise, a neighbor whose setpoint is not where
+its last message left it, and itself while its own sample is off its droop line. Doubts travel in
+signed readings. One end of each is compromised, but a doubt does not say which, so a node is named
+only if its opponents cannot all be.
 """
 
 from math import inf
@@ -22,7 +23,8 @@ from gridsieve.control.params import (
     SHORTEST_TURN_ROUNDS,
 )
 from gridsieve.control.readings.reading import DROP_STEP_VOLTAGE, Reading, drop_at, is_measured
-from gridsieve.control.readings.supposition import Supposition
+from gridsieve.control.readings.supposition import refuted
+from gridsieve.control.sensing.contacts import ContactCheck
 from gridsieve.control.sensing.meter import MeterCheck
 from gridsieve.control.sensing.ohm import drop_room, flows, ohm_room
 from gridsieve.control.sensing.sensors import Sensors
@@ -42,19 +44,6 @@ def _seen_by(grid: Grid, witness: Reading, node: i64) -> tuple[float, float]:
     ohms = max([line.resistance for line in grid.feeders[witness.origin] if node in line.ends])
     room = drop_room(grid.make(witness.origin).accuracy, ohms, (abs(drop) + rounding) / ohms)
     return witness.voltage - drop, rounding + room
-
-
-def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
-    """Whether ``node`` cannot be healthy, as its opponents cannot all be compromised.
-
-    One opponent is never enough: it may only have a broken line sensor.
-    """
-    if len(opponents) < 2:
-        return False
-    supposed = Supposition(grid, node)
-    for opponent in opponents:
-        supposed.add(opponent)
-    return supposed.refuted()
 
 
 @final
@@ -90,6 +79,7 @@ class Doubts:
         self._outvoted = False  # more of them did so at once than can be wrong
         self._recount_until: i64 = NEVER  # a reinstatement voided those votes, and new ones are due
         self._meter = MeterCheck(site, sensors) if site.index >= site.grid.converters else None
+        self._contacts = ContactCheck(site, sensors)
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
@@ -144,6 +134,21 @@ class Doubts:
             if self._meter is not None:
                 self._meter.forget(origin)
 
+    def watch_contacts(self, origin: i64, date: i64, opened: i64, doubts: tuple[int, ...]) -> None:
+        """Take the same reading. A watcher that is newly contradicted gives its own word again."""
+        contacts = self._contacts
+        if not (opened or self._sensors.opened or contacts.any_at_odds):
+            return
+        is_known = origin in contacts.at_odds
+        if origin in doubts:
+            contacts.clear(origin)
+        elif contacts.differs(origin, date, opened):
+            self._doubt(date, origin)
+        if is_known != (origin in contacts.at_odds):
+            self._mine_until = NEVER
+            if not is_known:
+                self.summoned_at = max(self.summoned_at, date)
+
     def needs_witnesses(self) -> bool:
         """Whether ``hear_witness`` has any use for a reading."""
         return self._meter is not None or self._any_at_odds
@@ -170,6 +175,8 @@ class Doubts:
             self._until.pop(other, None)
             self._early.pop(other, None)
             self._clear(other)
+        for other in list(self._contacts.at_odds) if node == self._me else [int(node)]:
+            self._contacts.clear(other)
         if node == self._me:
             self._witnesses.clear()
         if self._meter is not None:
@@ -198,7 +205,8 @@ class Doubts:
             self._until, self._mine_until = {}, NEVER
         if round >= self._mine_until:
             self._take_stock(round)
-        if self._outvoted or sensors.round - sensors.unsound_at < SHORTEST_TURN_ROUNDS:
+        unsound = sensors.round - sensors.unsound_at < SHORTEST_TURN_ROUNDS
+        if self._outvoted or unsound or self._contacts.fails(round):
             return self._myself
         return self._mine
 
@@ -208,7 +216,7 @@ class Doubts:
             self._take_stock(date)
         guessed = self._meter is not None and self._meter.fails(date)
         outvoted = self._outvoted or date < self._recount_until
-        return self._sensors.faulty_at(date) or outvoted or guessed
+        return self._sensors.faulty_at(date) or outvoted or guessed or self._contacts.fails(date)
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed.
@@ -280,8 +288,9 @@ class Doubts:
         self._at_odds = {node: at for node, at in self._at_odds.items() if node in self._until}
         self._any_at_odds = len(self._at_odds) > 0
         self._witnesses = {n: each for n, each in self._witnesses.items() if each.date > oldest}
+        standing = {*self._at_odds, *self._contacts.at_odds}
         signed = {
-            node: until if node in self._at_odds else until - passed
+            node: until if node in standing else until - passed
             for node, until in self._until.items()
         }
         self._mine = tuple(sorted([node for node, until in signed.items() if round < until]))

@@ -6,7 +6,7 @@ from itertools import combinations
 from math import comb
 
 from gridsieve import commission
-from gridsieve.control.sensing.doubts import refuted
+from gridsieve.control.readings.supposition import refuted
 from gridsieve.plugins import POLICIES
 from gridsieve.scenario import graph
 from gridsieve.scenario.model import Scenario

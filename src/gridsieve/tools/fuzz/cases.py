@@ -149,7 +149,7 @@ class _Script:
     def _fits(self, new: list[Event]) -> bool:
         """They differ only in their rounds."""
         event = new[0]
-        if any(_masks(one, other) or _masks(other, one) for one in new for other in self.events):
+        if any(masks(one, other) or masks(other, one) for one in new for other in self.events):
             return False
         if event.do == "hijack" and self._standing.walled_in(self._standing.hit(event)):
             return False
@@ -291,7 +291,7 @@ class _Script:
         return Event(at=start + self._random.randrange(BURST), do="reinstate", nodes=nodes)
 
 
-def _masks(event: Event, other: Event) -> bool:
+def masks(event: Event, other: Event) -> bool:
     """Whether `event` could keep `other` from really happening, which proves nothing."""
     if not set(event.nodes) & set(other.nodes):
         return False

@@ -67,7 +67,7 @@ def island(settings: Settings, random: Random, sheet: Usual) -> Island:
     )
     made = generate.island(sheet.recipe(recipe, settings), NAME, settings.seed)
     _unbalance(made, random)
-    rewire = random.choice((_as_it_is,) * 5 + (_busbars, _far_buses))
+    rewire = random.choice((_as_it_is,) * 5 + (add_busbars, _far_buses))
     (_far_buses if sheet.has_far_buses() else rewire)(made, random)
     sheet.darken(made)
     while not bounds.carries(made, [], settings):
@@ -103,7 +103,7 @@ def _as_it_is(made: Island, random: Random) -> None:
     """Converters and loads share their buses, so the ends of a line can check each other."""
 
 
-def _busbars(made: Island, random: Random) -> None:
+def add_busbars(made: Island, random: Random) -> None:
     """Each converter feeds a busbar, which has the load, over a short line of its own."""
     for bus in made.converters:
         bar = _spur(made, bus, BUSBAR_DROP)

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from gridsieve import api, commission
 from gridsieve.control.params import READING_LIFE_ROUNDS, STUCK_SAMPLES
+from gridsieve.control.readings.supposition import refuted
 from gridsieve.control.sample import Sample
-from gridsieve.control.sensing.doubts import refuted
 from gridsieve.control.sensing.ohm import flows, ohm_room
 from gridsieve.control.sensing.sensors import Sensors
 from gridsieve.control.site import Site

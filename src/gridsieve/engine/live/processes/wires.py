@@ -21,9 +21,8 @@ from gridsieve.control.sample import Sample, blank_sample
 if TYPE_CHECKING:
     from gridsieve.plant.grid import Plant
 
-_FIELDS: Final = (
-    10  # round + 1, four readings, the limits, three ripples, and after the lines the sum
-)
+# Round + 1, four readings, the limits' and contacts' bits, three ripples; after the lines, the sum.
+_FIELDS: Final = 10
 COMMAND_SIZE: Final = 16
 _HEADER: Final = 24  # the link's number, the round, and the sender's incarnation
 _TAG: Final = 12
@@ -40,7 +39,8 @@ def write_frame(words: vec[float], start: i64, plant: Plant, index: i64, round: 
     words[start] = float(round + 1)
     words[start + 1], words[start + 2] = plant.sensed_voltage[index], plant.sensed_share[index]
     words[start + 3], words[start + 4] = plant.reference[index], plant.followed[index]
-    words[start + 5] = float(plant.at_floor(index) + 2 * plant.at_ceiling(index))
+    limits = i64(plant.at_floor(index)) | i64(plant.at_ceiling(index)) << 1
+    words[start + 5] = float(limits | plant.opened[index] << 2)
     words[start + 6], words[start + 7] = plant.voltage_ripple[index], plant.share_ripple[index]
     words[start + 8] = plant.line_ripple[index]
     end = start + _FIELDS - 1
@@ -67,8 +67,8 @@ def sample(words: vec[float], start: i64, lines: i64, spare: Sample | None = Non
     found.round = i64(words[start]) - 1
     found.voltage, found.share = words[start + 1], words[start + 2]
     found.reference, found.setpoint = words[start + 3], words[start + 4]
-    limits = i64(words[start + 5])
-    found.at_floor, found.at_ceiling = limits & 1 != 0, limits & 2 != 0
+    bits = i64(words[start + 5])
+    found.at_floor, found.at_ceiling, found.opened = bits & 1 != 0, bits & 2 != 0, bits >> 2
     found.voltage_ripple, found.share_ripple = words[start + 6], words[start + 7]
     found.line_ripple = words[start + 8]
     for line in range(lines):

@@ -1,0 +1,128 @@
+"""An island's breakers, the nodes that their contacts are wired to, and the sections they make.
+
+Any line can open, so none of this depends on the events. Buses go by ``Island.bus_order``.
+"""
+
+from collections.abc import Iterator, Sequence
+from heapq import heappop, heappush
+from itertools import islice
+from typing import NamedTuple
+
+from gridsieve.scenario import graph, limits
+from gridsieve.scenario.model import Island
+
+
+class Breaker(NamedTuple):
+    lines: tuple[int, ...]  # it is open while any of them is
+    ends: tuple[int, int]
+    watchers: tuple[int, ...]  # the nodes that its contact is wired to, in rising order
+
+
+class _Span(NamedTuple):
+    lines: tuple[int, ...]
+    ohm: float
+
+
+_Wiring = list[dict[int, _Span]]  # by bus, and then by the bus at the far end
+
+
+def node_buses(island: Island) -> list[int]:
+    place = _places(island)
+    return [place[bus] for bus in island.node_buses]
+
+
+def joined_buses(island: Island, closed: Sequence[bool]) -> list[list[int]]:
+    """Each section's buses, in rising order."""
+    place = _places(island)
+    edges = [(place[line.start], place[line.end]) for line in island.lines]
+    wires = graph.from_edges(len(place), (e for e, on in zip(edges, closed, strict=True) if on))
+    return [[*graph.members(piece)] for piece in graph.pieces(wires, graph.mask(place.values()))]
+
+
+def sections(island: Island, closed: Sequence[bool]) -> list[int]:
+    """For each of ``Island.points``, the first point that these lines join it to."""
+    piece_of = {bus: piece[0] for piece in joined_buses(island, closed) for bus in piece}
+    buses = [*node_buses(island), *range(len(island.converters), len(island.buses))]
+    first: dict[int, int] = {}
+    return [first.setdefault(piece_of[bus], point) for point, bus in enumerate(buses)]
+
+
+def breakers(island: Island, f: int) -> list[Breaker]:
+    """Those that could part two nodes.
+
+    Unless a line names its watchers, they are the ``2 f + 1`` nodes nearest to each end. Either
+    side can then outvote ``f`` of its own, even if its links to the other go down with the line.
+    """
+    buses = node_buses(island)
+    nodes_at: dict[int, list[int]] = {}
+    for node, bus in enumerate(buses):
+        nodes_at.setdefault(bus, []).append(node)
+    wiring = _reduced(island, set(buses))
+    spans = sorted(
+        (span.lines, near, far)
+        for near, row in enumerate(wiring)
+        for far, span in row.items()
+        if near < far
+    )
+    index = {name: node for node, name in enumerate(island.node_names)}
+    wanted = []
+    for number, (lines, a, b) in enumerate(spans):
+        named = [index[name] for line in lines for name in island.lines[line].watchers or ()]
+        wanted += [(-1, 0.0, number, node) for node in named]
+        for near, far in () if named else ((a, b), (b, a)):
+            nearest = islice(_nearest(wiring, nodes_at, near, far), 2 * f + 1)
+            wanted += [(rank, ohm, number, node) for rank, (ohm, node) in enumerate(nearest)]
+    # A node has only so many inputs, so every end gets its first watcher before any gets a second.
+    watchers: list[set[int]] = [set() for _ in spans]
+    inputs = [limits.CONTACTS_PER_NODE] * island.size
+    for _, _, number, node in sorted(wanted):
+        if inputs[node] and node not in watchers[number]:
+            inputs[node] -= 1
+            watchers[number].add(node)
+    return [
+        Breaker(lines, (a, b), tuple(sorted(nodes)))
+        for (lines, a, b), nodes in zip(spans, watchers, strict=True)
+    ]
+
+
+def _places(island: Island) -> dict[str, int]:
+    return {bus.name: at for at, bus in enumerate(island.bus_order)}
+
+
+def _reduced(island: Island, sensed: set[int]) -> _Wiring:
+    """The wiring without the spurs that lead to no node. Parallel lines switch together, and away
+    from the nodes a row of lines has its contacts in series."""
+    place = _places(island)
+    wiring: _Wiring = [{} for _ in place]
+    for number, line in enumerate(island.lines):
+        a, b = place[line.start], place[line.end]
+        lines, ohm = wiring[a].get(b, ((), line.ohm))
+        wiring[a][b] = wiring[b][a] = _Span((*lines, number), min(ohm, line.ohm))
+    unsensed = [bus for bus in range(len(place)) if bus not in sensed]
+    for bus in unsensed:
+        while bus not in sensed and len(wiring[bus]) == 1:
+            far, _ = wiring[bus].popitem()
+            del wiring[far][bus]
+            bus = far
+    for bus in unsensed:
+        if len(wiring[bus]) == 2 and sensed.isdisjoint(wiring[bus]):
+            (a, one), (b, other) = wiring[bus].items()
+            if b not in wiring[a]:
+                del wiring[a][bus], wiring[b][bus]
+                wiring[bus].clear()
+                wiring[a][b] = wiring[b][a] = _Span(one.lines + other.lines, one.ohm + other.ohm)
+    return wiring
+
+
+def _nearest(
+    wiring: _Wiring, nodes_at: dict[int, list[int]], start: int, beyond: int
+) -> Iterator[tuple[float, int]]:
+    """The nodes on one side of a breaker, each with the ohms of the shortest way to it."""
+    seen, queue = {beyond}, [(0.0, start)]
+    while queue:
+        ohm, bus = heappop(queue)
+        if bus not in seen:
+            seen.add(bus)
+            yield from ((ohm, node) for node in nodes_at.get(bus, ()))
+            for far, span in wiring[bus].items():
+                heappush(queue, (ohm + span.ohm, far))
