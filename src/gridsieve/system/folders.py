@@ -10,13 +10,19 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import count
 from pathlib import Path
+from random import SystemRandom
+from struct import Struct
 
 from gridsieve.errors import InputError
 
 DRAFT = ".draft-"
 _SYNCS = 32
 _GLANCE_S = 0.05  # longer than ``is_running`` holds the lock
+_TRIES = 2
+_LOCKED = "scenario.toml"
+_FLOCK = Struct("hhqqi4x")  # struct flock: its kind, whence, start, length and pid
 
 
 @contextmanager
@@ -77,16 +83,22 @@ def publish(path: Path, content: bytes, *, sync: bool = True) -> bool:
     with _draft(path, content, sync) as draft:
         try:
             os.link(draft, path)
-        except FileExistsError:
-            return False
-        except OSError:  # FAT and many shared folders have no hard links
-            try:
-                path.touch(exist_ok=False)
-            except FileExistsError:
+        except OSError:
+            # NFS may have made the link and lost its reply: see link(2).
+            if draft.stat().st_nlink == 1 and not _moves_in(draft, path):
                 return False
-            draft.replace(path)
     if sync:
         sync_path(path.parent)
+    return True
+
+
+def _moves_in(draft: Path, path: Path) -> bool:
+    """For FAT and the many shared folders that have no hard links."""
+    try:
+        path.touch(exist_ok=False)
+    except FileExistsError:
+        return False
+    draft.replace(path)
     return True
 
 
@@ -154,23 +166,48 @@ def running(folder: Path, waiting: Callable[[], object] | None = None) -> Iterat
 
     Another writer is an error, unless there is a ``waiting`` to call before waiting for it.
     """
-    with _opened(folder) as descriptor:
-        if not lock(descriptor, fcntl.LOCK_EX):
-            time.sleep(_GLANCE_S)
-            if not lock(descriptor, fcntl.LOCK_EX):
-                if waiting is None:
-                    raise InputError(f"{folder}: a run is still going on in this folder")
-                waiting()
-                fcntl.flock(descriptor, fcntl.LOCK_EX)
-        try:
-            yield
-        finally:
-            lock(descriptor, fcntl.LOCK_UN)  # a fork, such as another thread's run, may outlast it
+    for tries in count():
+        with _holding(folder, fcntl.LOCK_EX) as is_ours:
+            if is_ours:
+                yield
+                return
+        if tries == _TRIES:
+            if waiting is None:
+                raise InputError(f"{folder}: a run is still going on in this folder")
+            waiting()
+        time.sleep(_GLANCE_S * SystemRandom().uniform(1, 2))  # two nodes may have met each other
 
 
 def is_running(folder: Path) -> bool:
-    with _opened(folder) as descriptor:
-        return not lock(descriptor, fcntl.LOCK_SH)
+    with _holding(folder, fcntl.LOCK_SH) as is_free:
+        return not is_free
+
+
+@contextmanager
+def _holding(folder: Path, kind: int) -> Iterator[bool]:
+    """On NFS, Lustre and GPFS, a folder's own lock holds on one node alone.
+
+    A record lock on a file holds on all. So each writer also takes one on the folder's scenario,
+    which needs no right to write, and then asks whether anybody else has one.
+    """
+    with ExitStack() as exits:
+        descriptor = exits.enter_context(_opened(folder))
+        # A fork, such as another thread's run, may outlast the descriptors.
+        exits.callback(lock, descriptor, fcntl.LOCK_UN)
+        is_free = lock(descriptor, kind)
+        with suppress(OSError):  # it has no scenario, or its file system has no such locks
+            file = exits.enter_context(_opened(folder / _LOCKED, os.O_NONBLOCK))
+            if is_free and kind == fcntl.LOCK_EX:
+                _record_lock(file, fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
+                exits.callback(_record_lock, file, fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+            is_free &= _record_lock(file, fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK
+        yield is_free
+
+
+def _record_lock(descriptor: int, command: int, kind: int) -> int:
+    """On the whole file. Returns the kind in the kernel's answer."""
+    answer = fcntl.fcntl(descriptor, command, _FLOCK.pack(kind, os.SEEK_SET, 0, 0, 0))
+    return int(_FLOCK.unpack(answer)[0])
 
 
 def lock(descriptor: int, kind: int) -> bool:
@@ -183,8 +220,8 @@ def lock(descriptor: int, kind: int) -> bool:
 
 
 @contextmanager
-def _opened(path: Path) -> Iterator[int]:
-    descriptor = os.open(path, os.O_RDONLY)
+def _opened(path: Path, flags: int = 0) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         yield descriptor
     finally:
