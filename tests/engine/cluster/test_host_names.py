@@ -1,6 +1,7 @@
 """How the machines of a run may be named, and how their parts are started."""
 
 import shutil
+import sys
 from contextlib import closing
 
 import pytest
@@ -9,7 +10,7 @@ from machine_share import free_port
 
 from gridsieve.cli.hosts import parse
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
-from gridsieve.errors import InputError
+from gridsieve.errors import InputError, SimulatorError
 
 # In place of ssh. It drops each host's first connection, and runs the command here.
 BUSY_SSH = """
@@ -63,6 +64,19 @@ def test_an_alias_is_looked_up_again_for_a_replacement(tmp_path):
             lambda: remotes.tend(True) or NAMES[2].encode() in (tmp_path / "told").read_bytes()
         )
     assert len(notes) == 1 and hosts.address_of(1) == NAMES[2]
+
+
+def test_a_part_that_a_signal_kills_is_not_taken_for_a_failed_connection(tmp_path):
+    """As ssh does, the script gives 255 and no word for a command that a signal has ended."""
+    ssh = "import subprocess, sys\nstatus = subprocess.call(sys.argv[-1], shell=True)\n"
+    (tmp_path / "ssh.py").write_text(ssh + "sys.exit(255 if status < 0 else status)")
+    (python := tmp_path / "python").write_text("#!/bin/sh\nkill -9 $$")
+    python.chmod(0o755)
+    options = {"ssh": f"{sys.executable} {tmp_path}/ssh.py", "remote_python": str(python)}
+    hosts, notes = parse({"names": ",".join(NAMES[:2])} | options), []
+    remotes = Remotes(RemoteConfig(tmp_path, hosts, b""), hosts.addresses(), notes.append)
+    with closing(remotes), pytest.raises(SimulatorError, match=r"host 1 .* was killed by SIGKILL"):
+        wait_for(lambda: remotes.tend(False) or notes)
 
 
 @pytest.mark.serial

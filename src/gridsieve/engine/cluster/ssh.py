@@ -36,7 +36,10 @@ RETRY_S = 2.0
 _ENDING_S = 2.0
 _TOLD_BYTES = 2000
 _REFUSED = 2
-_SSH_FAILED = 255  # its own status, which no part has
+_SSH_FAILED = 255  # its own status, and that of a far command which a signal has ended
+# So a shell stays with the part, and gives 128 + the signal. It outlasts one to the whole job.
+_SHELL = "exec " + shlex.join(["sh", "-c", 'trap : HUP INT TERM; "$@"; exit', "sh"])
+_SIGNALLED = 128
 _HOME = re.compile(r"~[\w.-]*", re.ASCII)
 _SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
 _ALIVE_OPTIONS = ["-o", "ServerAliveInterval=2", "-o", "ServerAliveCountMax=3"]
@@ -63,7 +66,11 @@ class _Remote:
             command, environment = [os.path.expanduser(python), *arguments], processes.environment()
         else:
             ssh = [*shlex.split(hosts.ssh or "ssh"), *_SSH_OPTIONS, *_ALIVE_OPTIONS]
-            command = [*ssh, hosts.names[host], f"exec {_quoted(python)} {shlex.join(arguments)}"]
+            command = [
+                *ssh,
+                hosts.names[host],
+                f"{_SHELL} {_quoted(python)} {shlex.join(arguments)}",
+            ]
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         try:
             self.process = subprocess.Popen(
@@ -88,8 +95,17 @@ class _Remote:
                     rest = rest[self.process.stdin.write(rest) :]
 
     def complaint(self) -> str:
-        text = _tail(self._output).decode(errors="replace").strip()
-        return f"{self.label} ended with status {self.process.returncode}: {text}"
+        status, text = self.process.returncode, _tail(self._output).decode(errors="replace").strip()
+        how = f"was killed by {name}" if (name := self.killer) else f"ended with status {status}"
+        return f"{self.label} {how}: {text}".removesuffix(": ")
+
+    @property
+    def killer(self) -> str | None:
+        """The one that has ended it, as its shell or this machine tells."""
+        status = self.process.returncode
+        with suppress(ValueError):
+            return signal.Signals(-status if status < 0 else status - _SIGNALLED).name
+        return None
 
     def hang_up(self) -> None:
         assert self.process.stdin is not None
@@ -145,7 +161,8 @@ class Remotes:
                         self._noted.add(host)
                         self._note(f"{remote.complaint()}\nIt is tried again until --wait is over.")
                 elif status is not None and not started:
-                    raise (SimulatorError if status == 3 else InputError)(remote.complaint())
+                    has_failed = status == 3 or remote.killer
+                    raise (SimulatorError if has_failed else InputError)(remote.complaint())
                 if not status or time.monotonic() < remote.started + RETRY_S:
                     continue
                 if started:
