@@ -20,9 +20,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A mended ammeter on a slow converter is marked `faulty` again](a-hidden-repair-passes-for-a-creep.md)
 - [A host that wakes from a suspend dates an isolation before the lie (open, no test)](a-host-that-had-slept-dates-an-isolation-too-early.md)
 - [A host that rejoined just after a `stop` put off the run's end](a-host-that-rejoined-after-a-stop-put-off-the-end.md)
-- [With `--spread`, a hung plant was laid to the monitor](a-hung-plant-was-laid-to-the-monitor.md)
-- [Ctrl-C just after the verdict replaces the exit status (open)](a-late-ctrl-c-replaces-the-status.md)
-- [A reinstatement that reaches some hosts late breaks `range`](a-late-reinstatement-breaks-range.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
@@ -153,6 +150,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Without noise, a spoofer that quoted nobody was isolated as a replayer](a-deaf-spoofer-was-taken-for-a-replayer.md)
 - [A detector in Python never heard of others' isolations](a-detector-never-heard-of-others-isolations.md)
 - [`--disk-budget` turned a broken `caught` into status 0](a-disk-budget-turned-a-broken-caught-into-a-pass.md)
+- [A host that got SIGTERM lost its log, its rounds or its isolations](a-drained-host-lost-its-log-or-its-stores.md)
 - [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
 - [A dropped ssh connection ended the start, and Slurm's lists and ssh's aliases were refused](a-dropped-ssh-connection-ended-the-start.md)
 - [Healthy voltmeters were called dead as a dark island discharged](a-fading-island-called-its-voltmeters-dead.md)
@@ -204,16 +202,20 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host that was replaced at a new address was never told](a-host-that-was-replaced-at-a-new-address-was-never-told.md)
 - [A host that rejoined after its last round took no `stop`](a-host-without-rounds-took-no-orders.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
+- [With `--spread`, a hung plant was laid to the monitor](a-hung-plant-was-laid-to-the-monitor.md)
 - [A judge missed the last segments of a file that it had thinned](a-judge-missed-segments-of-a-file-that-it-thinned.md)
 - [A judge that was stopped after its first answer held up the verdict for good](a-judge-stopped-late-held-up-the-verdict.md)
 - [A JUnit file replaced the run's own verdict](a-junit-file-replaced-the-runs-verdict.md)
 - [A mark that was kept escaped `stale`](a-kept-mark-escaped-stale.md)
 - [A controller that was killed from outside took its CPU time with it](a-killed-controller-took-its-cpu-time-with-it.md)
 - [Once the judge was killed, nothing was thinned and `--fail-fast` was off](a-killed-judge-left-the-budget-unwatched.md)
+- [A part that a signal killed passed for a failed connection](a-killed-part-passed-for-a-failed-connection.md)
 - [Host 0 on an empty disk took the run for over, though its own cell was behind](a-lagging-host-0-took-the-run-for-over.md)
 - [A lagging host did not rejoin after a `stop`, so a confirmed event never happened](a-lagging-host-did-not-rejoin-after-a-stop.md)
+- [Ctrl-C just after the verdict replaces the exit status](a-late-ctrl-c-replaces-the-status.md)
 - [A mark that was told late replaced a newer one in the metrics](a-late-mark-replaced-a-newer-one-in-the-metrics.md)
 - [On a rig that shows its setpoints late, a swing passed for a moving load](a-late-read-back-passed-for-a-load.md)
+- [A reinstatement that reaches some hosts late breaks `range`](a-late-reinstatement-breaks-range.md)
 - [A late replacement for host 0 called a new roll](a-late-replacement-for-host-0-called-a-new-roll.md)
 - [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
@@ -563,6 +565,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`gather` silently never added the log of a host that had left in good order and rejoined](gather-never-adds-a-rejoined-hosts-log.md)
 - [`gather --no-tables` and `--island` repeated `held` though a late host's log was broken](gather-no-tables-ignored-a-late-hosts-log.md)
 - [A `gather` in mid-run barred that host from rejoining](gather-on-a-guest-bars-its-rejoin.md)
+- [`gather` on another node turned a sound live run into `broken`](gather-on-another-node-spoiled-a-run.md)
 - [`gather` overwrote the only verdict that covered the thinned rounds](gather-overwrote-the-whole-verdict-of-a-thinned-run.md)
 - [`gather` exited with 0 and made no tables if a kept log was damaged](gather-passed-though-a-kept-log-was-damaged.md)
 - [`gather` refused a host's folder that held a later run's part beside the wanted one](gather-refuses-a-part-that-a-later-run-has-used.md)
@@ -874,6 +877,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The page confirmed an event, and did not say that its host was silent](the-page-confirmed-an-event-that-a-silent-host-lacked.md)
 - [The page of a cut-off host showed a break that was then lost](the-page-showed-what-no-backup-had.md)
 - [`message.reference` followed a broken sensor](the-reference-followed-a-broken-sensor.md)
+- [The virtual repeat of a live run lacked its measured faults](the-repeat-lacked-the-measured-faults.md)
 - [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
 - [The report led with the mildest incident, and labelled events that were over](the-report-led-with-the-mildest-incident.md)
 - [The running judge read rounds that it no longer had](the-running-judge-read-rounds-that-it-lacked.md)

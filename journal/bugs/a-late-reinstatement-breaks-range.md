@@ -7,3 +7,5 @@ Found by the model that tested [the mend for an older sample](a-reinstated-nodes
 **What failed.** I counted sound readings from the order's own round on. The test then passed. But so did a spoiled run in which another node's estimate had only such a reading behind it, and the order may not have reached the liar by then. `events` has only the last node's round. A right mend needs the round in which the node itself had the order.
 
 **Open.** `test_a_node_may_report_what_it_sensed_while_its_reinstatement_was_late_elsewhere`.
+
+**Mended since.** The gathering knows that round, and now records it as a `silence` with the detail `had order`. The judge counts the node's sound readings from then on. `test_a_node_may_report_what_it_sensed_while_its_order_was_late_elsewhere` also has a reading from before that round, which still backs nothing. The outside check was not changed.

@@ -44,3 +44,5 @@ That model also reviewed the changed tests, and found two weaker than before: th
 It judged that the change should ship, narrowly. I weighed undoing it, since it costs the status 0 after an ordinary fault and closes only the plainest case. But that costs one `gather`, and the other is a wrong verdict.
 
 **Tests.** `test_host_0_and_its_replacement_never_both_win_the_vote` and `test_host_0_does_not_hold_a_run_that_its_replacement_finds_broken`, which is expected to fail with three hosts.
+
+With three hosts it is [mended since](../held-means-that-it-ran.md#one-machine-decides), and the second test is `test_of_host_0_and_its_replacement_only_one_decides`.

@@ -13,3 +13,5 @@ A model that tested the core held host 0's monotonic clock back by 26 s, as a su
 **Open, with no test,** if the host has had no heartbeat since it woke: in its first moments, or behind a cut. It then knows of no later time. I only read that in the code.
 
 **What its tester found.** The cost needs no suspend. With host 0's clock 2 s behind, that host was listed as `lost` in 11 of 11 runs, and an event in the gap made the run inconclusive. The mend stays, since a false pass was worse. That has no test.
+
+**The false pass is mended since,** also without a heartbeat. `CLOCK_BOOTTIME` counts a suspend, so a stop is dated by that too. `test_nor_before_the_rounds_that_a_suspend_has_hidden` moves that clock. No real machine was suspended.

@@ -8,3 +8,5 @@ Only the others could, by never exiting while any host is silent. Then each host
 
 If two hosts are cut off together, each is the other's backup, so their feeds go on too.
 They can then tell of a break that the verdict lacks. I let any logged break void the stop for its cell, as an injected event does. A model that tested this got a false `broken`, and it was undone: a spread island whose other controllers had obeyed the stop was overloaded for that reason alone. A mend has to leave out such cells, and breaks that nobody was told of. The expected failure is `test_a_stop_takes_back_no_break_that_a_host_may_have_announced`.
+
+**Such a break now leaves the run inconclusive,** and the verdict names it. That needs no rule for which cells the stop may have spoiled. It holds for each break whose round a backup had confirmed, since only those are announced. The test passes in that form.

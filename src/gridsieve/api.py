@@ -190,7 +190,10 @@ def run(
     ``drive_rig`` allows it to write setpoints to the device that the scenario's ``[rig]`` names.
     ``fail_fast`` ends a live run at the first broken promise.
     """
-    folder, scenario = temporary.folder(out), resolve(scenario)
+    source = scenario
+    folder, scenario = temporary.folder(out), resolve(source)
+    if engine == "virtual" and isinstance(source, str | Path):
+        scenario = recording.repeated(scenario, source)
     verdicts = Verdicts(workers, fail_fast)
     recording.record(
         scenario,

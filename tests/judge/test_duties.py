@@ -410,7 +410,7 @@ def test_an_old_mark_is_not_taken_for_one_of_a_fault_that_nobody_has_sampled(tmp
         run.info(engine="live")
     marks = run.read("verdicts").query(f"{pair('i/1', 'i/0')} and round > 30")
     assert list(marks.verdict) == ["faulty", "stale", "trusted", "faulty"]
-    assert run.judge().promises["caught"] == "held"
+    assert run.judge().promises["caught"] == ("held" if gap == "a pause" else "inconclusive")
     run.mark(420, "i/1", "i/0", "trusted")
     run.mark(421, "i/1", "i/0", "faulty")
     assert [one.round for one in run.judge().findings["caught"].violations] == [420]

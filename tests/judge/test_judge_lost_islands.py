@@ -18,15 +18,24 @@ def lose(run, name, first, back=None):
 
 @pytest.mark.parametrize(
     ("first", "back", "status"),
-    [(80, None, 3), (399, None, 3), (80, 790, 3), (400, None, 0), (80, 780, 0)],
+    [(80, None, 3), (599, None, 3), (600, None, 0), (80, 780, 3), (80, 281, 3), (80, 280, 0)],
 )
-def test_an_island_that_stays_away_must_have_run_half_of_its_rounds(still, first, back, status):
+def test_an_outage_may_cost_an_island_2_s_of_the_grids_time(still, first, back, status):
     verdict = lose(still, "i", first, back)
-    words = f"i was away for good from round {first} of 800, so most of its run is untested"
-    assert (verdict.exit_code, verdict.inconclusive) == (status, [words] * bool(status))
+    words = f"{(back or 800) - first} of 800 rounds, the first of them {first}"
+    assert verdict.exit_code == status
+    assert [line.endswith(words) for line in verdict.inconclusive] == [True] * bool(status)
 
 
-@pytest.mark.parametrize(("back", "status"), [(380, 0), (381, 3), (650, 3)])
+@pytest.mark.parametrize(
+    ("round_ms", "rounds", "status"), [(50, 40, 0), (50, 41, 3), (1, 400, 0), (1, 401, 3)]
+)
+def test_whatever_its_rounds_last_and_never_most_of_them(still, round_ms, rounds, status):
+    still.plan(lambda plan: setattr(plan, "round_ms", round_ms))
+    assert lose(still, "i", 800 - rounds).exit_code == status
+
+
+@pytest.mark.parametrize(("back", "status"), [(180, 0), (181, 3), (650, 3)])
 def test_its_earlier_absences_count_too(still, back, status):
     lose(still, "i", 80, back)
     assert lose(still, "i", 700).exit_code == status
@@ -57,7 +66,46 @@ def test_a_host_that_obeyed_a_stop_before_the_others_is_not_lost(still, asked, s
 def test_and_it_must_have_had_its_events(tmp_path, late, first, status):
     verdict = lose(calm(tmp_path / "run", late), "i", first)
     assert verdict.exit_code == status
-    assert all(f"event 0 ({late['do']}) did not test it" in line for line in verdict.inconclusive)
+    words = f"event 0 ({late['do']} at round 300) was not simulated"
+    assert all(words in line for line in verdict.inconclusive)
+
+
+@pytest.mark.parametrize(
+    ("brief", "first", "back", "status"),
+    [
+        (event(300, "load", "i/0", scale=1.1), 290, 360, 3),
+        (event(300, "trip", "i/0", until=350), 310, 360, 3),
+        (event(300, "trip", "i/0", until=350), 310, 340, 0),
+        (event(300, "sensor", "i/0", until=350, sensor="current", fault="dead"), 290, 360, 3),
+        (event(300, "cut", "i/0", until=350), 290, 360, 3),
+        (event(300, "cut", "i/0", until=350), 290, 330, 0),
+        (event(300, "disk", "i/0", until=350, fault="full"), 290, 360, 3),
+    ],
+)
+def test_also_if_it_comes_back_soon(tmp_path, brief, first, back, status):
+    verdict = lose(calm(tmp_path / "run", brief), "i", first, back)
+    assert verdict.exit_code == status
+    assert all("was not simulated" in line for line in verdict.inconclusive)
+
+
+@pytest.mark.parametrize(
+    ("due", "status"),
+    [
+        (event(300, "crash", "i/0", "i/4", until=350), 3),
+        (event(300, "disk", "i/0", "i/4", until=350, fault="full"), 3),
+        (event(300, "link", "i/0", until=350, loss=0.01), 3),
+        (event(300, "link", "i/0", "i/4", until=350, loss=0.01), 0),
+    ],
+)
+def test_a_node_that_is_lost_takes_its_events_with_it(tmp_path, due, status):
+    run = calm(tmp_path / "run", due, event(290, "crash", "i/0"))
+    run.forget(1)
+    if due["do"] == "crash":
+        run.drop("events", "node == 'i/0'")
+    run.measure("lost", 290, None, "i/0")
+    verdict = run.judge()
+    assert verdict.exit_code == status
+    assert all(line.startswith("i/0: event 0") for line in verdict.inconclusive)
 
 
 @pytest.mark.parametrize("others", [[], [event(50, "hijack", "i/4", **LIE)]])
@@ -94,7 +142,7 @@ def test_an_unsafe_grid_proves_nothing_while_a_plant_starts_afresh(still, first,
 
 
 @pytest.mark.parametrize(
-    ("first", "back", "status"), [(290, None, 3), (290, 340, 4), (330, None, 0), (330, 400, 0)]
+    ("first", "back", "status"), [(290, None, 3), (290, 340, 3), (330, None, 0), (330, 400, 0)]
 )
 def test_a_change_in_a_profile_is_due_like_an_event(tmp_path, first, back, status):
     series = {"drives": "factor", "nodes": ["i/0"], "rounds": [300, 320, 350]}
@@ -103,11 +151,11 @@ def test_a_change_in_a_profile_is_due_like_an_event(tmp_path, first, back, statu
     assert lose(run, "i", first, back).exit_code == status
 
 
-def test_an_outage_may_take_one_burst_of_an_attack_that_has_lied(tmp_path):
+def test_an_outage_may_not_even_take_one_burst_of_an_attack_that_has_lied(tmp_path):
     run = calm(tmp_path / "run", event(50, "hijack", "i/0", until=100, **LIE))
     run.add_event(300, "hijack", "i/0", until=350, **LIE)
     run.drop("events", "round == 300")
-    assert lose(run, "i", 290, 360).exit_code == 0
+    assert lose(run, "i", 290, 360).exit_code == 3
 
 
 @pytest.mark.parametrize(("length", "status"), [(20, 0), (21, 3), (33, 3), (34, 1)])

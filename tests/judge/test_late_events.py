@@ -36,7 +36,7 @@ def test_an_event_that_came_when_it_was_over_tests_and_excuses_nothing(still):
     still.drop("events", "event == 0")
     inconclusive(still, "never hit i/0")
     still.measure("silence", 300, 450, "i/0", detail="order")
-    holds(still)
+    inconclusive(still, "event 0 (trip at round 300) was not simulated")
     verdict = still.judge()
     assert verdict.judged == judged
     assert "not told of an injected event" in verdict.measured_faults[0]

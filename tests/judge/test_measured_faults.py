@@ -277,7 +277,8 @@ def test_a_hijack_due_on_a_lost_node_tests_nothing_and_makes_no_isolation_false(
     assert (broken(verdict), verdict.false_isolations, verdict.exit_code) == (set(), 0, 3)
     assert ([liar.node for liar in verdict.liars], verdict.uncaught) == (["holm/3"], 0)
     assert [line.partition(" never")[0] for line in verdict.inconclusive] == [
-        "event 1 (hijack of isle/0)"
+        "event 1 (hijack of isle/0)",
+        "isle/0: event 1 (hijack at round 450) was not simulated, because of a measured fault",
     ]
 
 

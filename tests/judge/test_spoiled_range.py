@@ -90,14 +90,15 @@ def test_no_other_old_sample_backs_an_estimate(run, taken, had, reported):
     assert fails(run, "range", "share estimate outside the range").round == reported
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts from the last node")
-def test_a_node_may_report_what_it_sensed_while_its_reinstatement_was_late_elsewhere(run):
+@pytest.mark.parametrize(("had", "status"), [(720, "held"), (723, "broken")])
+def test_a_node_may_report_what_it_sensed_while_its_order_was_late_elsewhere(run, had, status):
     """holm/3 is reinstated in round 720, and the last node has that order in round 724."""
     run.info(engine="live")
     run.set("events", "do == 'reinstate' and node == 'holm/3'", round=724)
+    run.measure("silence", had, 724, "holm/3", detail="had order")
     run.set("plant", rows("holm/3", 722), sensed_share=0.9)
     run.set("rounds", rows("holm/3", 724), est_share=0.9)
-    assert run.judge().promises["range"] == "held"
+    assert run.judge().promises["range"] == status
 
 
 def test_nan_and_infinity_are_not_inside(run):

@@ -46,12 +46,12 @@ def test_nor_do_rounds_that_another_island_skipped(run):
     assert run.judge().promises["range"] == "broken"
 
 
-def test_a_gate_fails_if_an_event_was_due_on_a_lost_host(still):
+def test_no_gate_passes_if_an_event_was_due_on_a_lost_host(still):
     still.plan(lambda plan: setattr(plan, "expect", Expect(held=["range"])))
     still.add_event(500, "pause", "i/1", until=510)
     still.drop("events", "do == 'pause'")
     still.measure("lost", 400, None, "i/1", detail="host")
-    assert still.judge().exit_code == 4
+    assert still.judge().exit_code == 3
 
 
 def test_or_if_its_liar_had_hardly_a_chance(tmp_path):

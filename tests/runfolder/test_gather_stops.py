@@ -23,11 +23,15 @@ def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp
     assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop may have caused it")
-def test_a_stop_takes_back_no_break_that_a_host_may_have_announced(tmp_path):
+@pytest.mark.parametrize("backed_up", [70, 71])
+def test_a_stop_takes_back_no_break_that_a_host_may_have_announced(tmp_path, backed_up):
+    """The stop may have caused it, by ending the other controllers. So it proves nothing."""
     away = host(1)
+    away[-1].backed_up = backed_up
     away[-1].observations = [Broken(70, "isle/b", "isle", "range", "it left the range")]
-    assert gathered(tmp_path, host(0, range(50), end="asked") + away).rounds_run > 70
+    gathered(tmp_path, host(0, range(50), end="asked") + away)
+    reasons = judge.judge(tmp_path, workers=1).inconclusive
+    assert any("range was announced as broken" in one for one in reasons) == (backed_up > 70)
 
 
 def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
@@ -120,7 +124,16 @@ def test_a_plant_that_was_behind_at_a_stop_leaves_its_events_untested(tmp_path, 
     gathered(tmp_path, life(plan, 1, range(100), hosts=2, end="asked"))
     assert gathered(tmp_path, first).rounds_run == 100
     reasons = judge.judge(tmp_path, workers=1).inconclusive
-    assert any("event 0 (load) did not test it" in one for one in reasons) != is_meant
+    assert any("event 0 (load at round 50) was not simulated" in one for one in reasons) != is_meant
+
+
+@pytest.mark.parametrize(("given", "is_meant"), [(225, True), (226, False)])
+def test_a_signal_to_all_hosts_ends_each_island_of_an_open_ended_run(tmp_path, given, is_meant):
+    endless = pair(open_ended=True)
+    logs = life(endless, 0, range(275), hosts=2, end="asked")
+    logs[-1].stop_round = given
+    logs += life(endless, 1, range(25), hosts=2, end="interrupted")
+    assert gathered(tmp_path, logs).hosts[1].asked_to_stop == is_meant
 
 
 @pytest.mark.parametrize("rejoins", [False, True])

@@ -1,5 +1,6 @@
 """Which copy of a store a gathering takes, and which it names or refuses."""
 
+import os
 import shutil
 from contextlib import closing
 
@@ -14,6 +15,7 @@ from gridsieve.engine.live.part import Terms
 from gridsieve.errors import InputError
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, store
+from gridsieve.records.info import Rival
 from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import manifest
 from gridsieve.system import folders
@@ -289,3 +291,17 @@ def test_no_flipped_bit_in_a_part_file_passes_for_other_terms(tmp_path):
         found = PartFile(tmp_path)
         assert found.damaged or found.saved == file.saved, path.read_text()
         flip(path, at)
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_a_store_that_a_running_controller_has_open_stays_in_its_place(tmp_path, writes):
+    """Where no lock holds between nodes, nothing keeps a gathering out of a run that goes on."""
+    path = put_store(tmp_path, "isle/a", image(60))
+    with path.open("r+b", buffering=0) as file:
+
+        def rival():
+            file.write(image(110) if writes else b"")
+            return Rival.NONE
+
+        gathered(tmp_path, life(pair(), 0, range(75), end=None), rival=rival)
+        assert os.path.samestat(os.fstat(file.fileno()), path.stat())

@@ -32,6 +32,7 @@ from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.live.orderbook import Offer
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
+from gridsieve.records.info import Rival
 from gridsieve.records.mark import Mark
 from gridsieve.records.orders import Stop
 from gridsieve.system.interrupts import Interrupts
@@ -45,19 +46,19 @@ def segments(tmp_path_factory):
     return as_live(frames_of(PLAN, tmp_path_factory.mktemp("run")), PLAN)
 
 
-def verdict_of(side, cut, rival, segments, out, islands=None):
+def verdict_of(side, cut, rival, segments, out, islands=None, plan=PLAN):
     """By the hosts on one side, which have the others' logs up to the cut."""
     save(out, [one for one in segments if one.key.host in side or one.rounds <= cut])
     verdicts = Verdicts(workers=1, islands=islands)
     verdicts.rival = lambda: rival
     with gathering(out, verdicts):
-        give_verdict(out, PLAN, {}, verdicts, pytest.fail)
+        give_verdict(out, plan, {}, verdicts, pytest.fail)
     return verdicts.on(out)
 
 
 @pytest.mark.parametrize(("side", "lacking"), [({0}, "h1, h2"), ({1, 2}, "h0")])
 def test_no_side_holds_a_run_whose_end_only_the_other_has(segments, tmp_path, side, lacking):
-    verdict = verdict_of(side, 300, True, segments, tmp_path)
+    verdict = verdict_of(side, 300, Rival.MAY_KNOW_MORE, segments, tmp_path)
     assert verdict.status == "inconclusive" and verdict == judge.judge(tmp_path)
     assert [f"records of {lacking} are not" in line for line in verdict.inconclusive] == [True]
     gather(tmp_path, sync=False)
@@ -65,10 +66,26 @@ def test_no_side_holds_a_run_whose_end_only_the_other_has(segments, tmp_path, si
 
 
 def test_nor_does_it_without_the_long_tables(segments, tmp_path):
-    assert verdict_of({0}, 300, True, segments, tmp_path, islands=[]).status == "inconclusive"
+    verdict = verdict_of({0}, 300, Rival.MAY_KNOW_MORE, segments, tmp_path, islands=[])
+    assert verdict.status == "inconclusive"
 
 
-@pytest.mark.parametrize(("cut", "rival"), [(400, True), (300, False)])
+@pytest.mark.parametrize(
+    ("rival", "status"), [(Rival.MAY_KNOW_MORE, "broken"), (Rival.MAY_DECIDE, "inconclusive")]
+)
+def test_a_side_that_another_may_outvote_only_names_its_break(tmp_path, rival, status):
+    overload = {"at": 50, "do": "load", "island": "isle-0", "scale": 2.6}
+    plan = scenarios.from_dict({"rounds": 400, "island": ISLANDS, "event": [overload]})
+    (out := tmp_path / "out").mkdir()
+    logged = as_live(frames_of(plan, tmp_path / "virtual"), plan)
+    verdict = verdict_of({0}, 300, rival, logged, out, plan=plan)
+    assert verdict.status == status and verdict == judge.judge(out)
+    assert any("safe failed" in line for line in verdict.inconclusive) == (status != "broken")
+    gather(out, sync=False)
+    assert judge.judge(out).status == "broken"
+
+
+@pytest.mark.parametrize(("cut", "rival"), [(400, Rival.MAY_DECIDE), (300, Rival.NONE)])
 def test_a_side_that_has_every_end_or_no_rival_holds_it(segments, tmp_path, cut, rival):
     verdict = verdict_of({0, 1}, cut, rival, segments, tmp_path)
     assert verdict.status == "held" and verdict == judge.judge(tmp_path)
@@ -109,11 +126,14 @@ def test_host_0_and_a_stand_in_never_both_win_the_vote(tmp_path, count, claims):
             exits.enter_context(closing(Server(loop, caller, held, answering(at))))
             for at, caller in enumerate(callers)
         ]
+        deciders = 0
         for host, reached, wins in claims:
             ways |= {(host, other) for other in reached}
             with closing(Collector(loop, callers[host], held, lambda: None, True)) as collector:
                 assert collector.await_ends(Interrupts()) == reached
                 assert collector.wins_vote(servers[host]) == wins
+                deciders += collector.share_of_votes(servers[host], alone=True) > 1 / 2
+        assert deciders == any(wins for *_, wins in claims)
 
 
 @pytest.mark.parametrize("position", [5.0, math.inf])

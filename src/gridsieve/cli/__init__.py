@@ -1,5 +1,6 @@
 """The ``gridsieve`` command."""
 
+import atexit
 import os
 import signal
 import sys
@@ -61,6 +62,12 @@ def _hang_up(*_: object) -> None:
     signal.raise_signal(signal.SIGTERM)
 
 
+def _keep_status() -> None:
+    """Python is about to drop its handlers, and a signal would then replace the exit status."""
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
+
+
 def main() -> None:
     # The matrices are small, and idle BLAS or OpenMP threads spin on cores that controllers need.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
@@ -71,6 +78,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
         signal.signal(signal.SIGHUP, _hang_up)
+    atexit.register(_keep_status)  # now, so that it comes after all that could hang at the exit
     terminal.forgive_errors()
     processes.claim_interpreter()
     gridsieve(prog_name="gridsieve")

@@ -129,6 +129,8 @@ def run(
     if disk_budget is not None:
         overrides["disk_budget_gb"] = disk_budget
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
+    if engine == "virtual":
+        scenario = recording.repeated(scenario, source, terminal.note)
     machines = hosts.parse(host_options, may_wait=True)
     with deadline(timeout):  # a pipe waits for its reader
         fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)

@@ -27,7 +27,7 @@ from gridsieve.gathering.outlines import Outlines, lacking
 from gridsieve.gathering.sources import Sources
 from gridsieve.judge.fleet import Fleet, merge
 from gridsieve.judge.verdict import Verdict
-from gridsieve.records.info import PublicKeys, RunInfo, saved_info
+from gridsieve.records.info import PublicKeys, Rival, RunInfo, no_rival, saved_info
 from gridsieve.records.observations import Offered, OrderPosted
 from gridsieve.records.segment import KeySpan, Segment, Start, from_spans, to_spans
 from gridsieve.scenario.model import Scenario
@@ -77,7 +77,7 @@ def conclude(
     scenario: Scenario | None,
     running: Mapping[Path, Judge],
     parts: Sequence[Path] = (),
-    rival: Callable[[], bool] = bool,
+    rival: Callable[[], Rival] = no_rival,
 ) -> Conclusion:
     """``running`` has the judges by their hosts' folders. A lost host's folder may be here too."""
     places, mark = sources.locate(folder, parts)

@@ -155,6 +155,23 @@ def drop_overtaken(draft: Path, replaced: dict[str, int]) -> None:
                 path.unlink()
 
 
+def digests(folder: Path) -> dict[str, str]:
+    """By node."""
+    paths = folder.glob(_name("*/*"))
+    return {_node(path): _digest(data) for path in paths for data in _read(path)}
+
+
+def spare_open(draft: Path, before: dict[str, str]) -> None:
+    """Take each store out of the draft that its folder has as it is, or has changed since then.
+
+    Where no lock holds, a controller may have it open, and would go on in a file without a name.
+    """
+    drafted = digests(draft)
+    for node, own in digests(draft.parent).items():
+        if node in drafted and (own == drafted[node] or own != before.get(node)):
+            (draft / _name(node)).unlink()
+
+
 def _node(path: Path) -> str:
     return f"{path.parent.parent.name}/{path.parent.name}"
 

@@ -15,7 +15,7 @@ from gridsieve.gathering.spans import Spans
 from gridsieve.gathering.witness import Witness
 from gridsieve.judge import hosts
 from gridsieve.records.faults import THINNED, Fault
-from gridsieve.records.info import Gone, RunInfo
+from gridsieve.records.info import Gone, Rival, RunInfo
 from gridsieve.records.observations import ByKind, Thinned
 from gridsieve.records.parcel import Parcel
 from gridsieve.records.raw import FOLDER
@@ -64,9 +64,11 @@ class Course:
             for island in host.touched():
                 self._hosts[island].append(index)
 
-    def contest(self, rival: Callable[[], bool]) -> None:
+    def contest(self, rival: Callable[[], Rival]) -> None:
         """If the end of a log is lacking, ask whether another host may give a verdict too."""
-        self.info.contested = not all(host.final for host in self.info.hosts) and rival()
+        if not all(host.final for host in self.info.hosts):
+            found = rival()
+            self.info.contested, self.info.outvoted = bool(found), found == Rival.MAY_DECIDE
 
     def rounds(self, number: int) -> int:
         return self.info.island_rounds.get(self._name(number), self.info.rounds_run)

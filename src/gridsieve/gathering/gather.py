@@ -25,7 +25,7 @@ from gridsieve.gathering.sources import (
 )
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log, orders
-from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.info import Rival, RunInfo, no_rival, saved_info
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import (
     Start,
@@ -49,7 +49,7 @@ def gather(
     workers: int | None = None,
     sync: bool = True,
     note: Callable[[str], object] = str,
-    rival: Callable[[], bool] = bool,
+    rival: Callable[[], Rival] = no_rival,
 ) -> RunInfo:
     """Finish ``folder`` from its own logs and those of ``parts``, which are only read.
 
@@ -78,6 +78,7 @@ def gather(
     history = found.history
     history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
 
+    stores = copies.digests(folder)
     with drafts.begun(folder) as draft:
         made = _make(draft, found, entries, before, altered, scenario, workers, sync, rival)
         if made is None:
@@ -94,6 +95,7 @@ def gather(
             drafts.discard(draft)
             arrived = not altered
         else:
+            copies.spare_open(draft, stores)
             drafts.move_in(draft, sync=sync)
             arrived = info.complete and not manifest.differences(folder, drafted)
     if info.complete and arrived:
@@ -123,7 +125,7 @@ def _make(
     scenario: Scenario | None,
     workers: int | None,
     sync: bool,
-    rival: Callable[[], bool],
+    rival: Callable[[], Rival],
 ) -> tuple[RunInfo, dict[str, str], dict[str, str]] | None:
     """Write the records, unless the folder's own are known to rest on more.
 

@@ -13,9 +13,10 @@ from gridsieve.gathering import paces, renumbering, stops
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.judge.hosts import seconds_at
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.info import Cell, HostRecord, Pace, PublicKeys, RunInfo
+from gridsieve.records.info import LAST_MOMENTS_S, Cell, HostRecord, Pace, PublicKeys, RunInfo
 from gridsieve.records.observations import (
     Behind,
+    Broken,
     ByKind,
     Heard,
     MonitorGap,
@@ -52,6 +53,7 @@ class Incarnation:
     written: bytes = b""  # the dates of its stores, as last logged
     holes: list[Span] = field(default_factory=list)  # the rounds of segments that are missing
     observations: list[Observation] = field(default_factory=list)
+    voided: list[Broken] = field(default_factory=list)  # from its ``cut`` on
     heard: list[Heard] = field(default_factory=list)  # how far hosts of other cells got
     paces: list[Pace] = field(default_factory=list)
     names: dict[int, EventName] = field(default_factory=dict)  # by the numbers that it gave
@@ -62,6 +64,10 @@ class Incarnation:
     @property
     def whole(self) -> bool:
         return self.end is not None and not self.holes
+
+    def announced_in_vain(self) -> list[Broken]:
+        """A host tells of a break only once a backup has its round."""
+        return [one for one in self.voided if one.round < self.backed_up]
 
     @property
     def is_a_start(self) -> bool:
@@ -109,6 +115,9 @@ class History:
             for node in host.nodes
         }
         self._behind: set[tuple[int, int]] = set()  # starts that a stop found behind their cells
+        self._stops_given = [
+            one.stop_round for one in ends if one.end == "asked" and one.stop_round
+        ]
         self._find_stops(found, start, ends, logged, gathered)
         known = {one.id: one for one in logged}
         self.unlogged = list({one.id: one for one in saved if one.id not in known}.values())
@@ -195,6 +204,7 @@ class History:
         self._logged[own.host] = max(self._logged[own.host], min(segment.rounds, reached))
         own.end, own.written = segment.end or own.end, segment.written or own.written
         own.observations += [seen for seen in segment.observations if seen.round < cut]
+        own.voided += [o for o in segment.observations if isinstance(o, Broken) and o.round >= cut]
         own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
         if segment.start is not None:
             self.start = self.start or segment.start
@@ -349,6 +359,7 @@ class History:
             failed_round=min(self._failed_rounds + self._unlisted_rounds, default=None),
             unbegun=self._unbegun(),
             unlisted_round=min(self._unlisted_rounds, default=None),
+            voided=[one for own in latest.values() for one in own.announced_in_vain()],
             every_event=not virtual and len(set(hosts) - informed) < start.event_disks,
             hosts=[
                 HostRecord(
@@ -357,13 +368,26 @@ class History:
                     final=at in final,
                     left=latest[at].rounds if at in self._final - final else None,
                     asked_to_stop=at in self._final - final
-                    and latest[at].end == "asked"
-                    and (at, latest[at].first_round) not in self._behind,
+                    and self._was_to_end(latest[at], cells, scenario),
                     ran_until=self._overruns.get(at),
                 )
                 for at, host in enumerate(start.hosts)
             ],
         )
+
+    def _was_to_end(self, life: Incarnation, cells: list[Cell], scenario: Scenario) -> bool:
+        """Of a host that ended before the others: it obeyed a stop, or left just as one was given.
+
+        A scheduler ends an open-ended run by a signal to all hosts, of which only one stops it.
+        """
+        if life.end == "asked":
+            return (life.host, life.first_round) not in self._behind
+        if not (scenario.open_ended and self._stops_given):
+            return False
+        cell = next((cell for cell in cells if life.host in cell.hosts), cells[0])
+        round_s = scenario.round_ms * (1.0 if cell.waited else cell.slowdown) / 1000
+        left_s = seconds_at(cell, life.rounds, scenario.round_ms)
+        return min(self._stops_given) * round_s - left_s <= LAST_MOMENTS_S
 
     def _has_orders(self, life: Incarnation) -> bool:
         """Whether its holes hide no injected event, nor when that was obeyed.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from gridsieve.faults import timeline
 from gridsieve.gathering.witness import Witness
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.faults import Fault
+from gridsieve.records.faults import HAD_ORDER, Fault
 from gridsieve.records.observations import (
     Lingering,
     OfNode,
@@ -203,6 +203,8 @@ class Deliveries:
             obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
             last = max([*obeyed, *(self._unsure_until(order, node) for node in nodes)])
             first, hit.round = min(obeyed), min(last, end - happened)
+            if event.kind.target == "operator" and obeyed[0] < hit.round:
+                self._faults.add(Fault(obeyed[0], hit.round, hit.node, None, "silence", HAD_ORDER))
             for a, b in links if first < hit.round else []:
                 for ends in ((a, b), (b, a)):
                     self._faults.add(Fault(first, hit.round, *ends, "silence", "order"))

@@ -25,7 +25,7 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.legacy.faults import NO_CORE
-from gridsieve.records.faults import AFRESH, lost_disk
+from gridsieve.records.faults import AFRESH, HAD_ORDER, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
 from gridsieve.system.caching import cached_property
@@ -60,6 +60,7 @@ class Faults:
     On nodes:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
       ordered                     its reinstatement has reached only some nodes, if any
+      cleaned                     the same, and it has reached this one
       dormant                     it has been stopped for a whole window of `range`
       slanders                    hijacked by an attack that may accuse an honest node
       unconfined                  hijacked by a plug-in, which may use other liars' keys
@@ -205,6 +206,9 @@ class Faults:
 
     def _add_measured(self, fault: FaultSpan, node: int) -> None:
         start, until, margin = fault.start, fault.until, fault.margin
+        if fault.detail == HAD_ORDER:
+            self._add("cleaned", start, until, node)
+            return
         if fault.kind == "long_spike" and (edge := self._briefly_spiked(fault, node)) >= 0:
             self._add("spiked", start, until, edge)
             return

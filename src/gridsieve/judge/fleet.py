@@ -30,6 +30,7 @@ from gridsieve.judge.verdict import (
     Spread,
     Tally,
     Verdict,
+    Violation,
     none_in_reach,
     worst,
 )
@@ -140,6 +141,11 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(f"the run stopped {how_far}")
     if unbegun := [f"{do} for round {at} on {island}" for at, do, island in run.unbegun]:
         problems.append(f"the rounds ended before these injected events began: {_some(unbegun)}")
+    for seen in run.voided:
+        problems.append(
+            f"{seen.promise} was announced as broken on {seen.island} in round {seen.round}, by a "
+            f"host that had missed the stop. That round is not judged: {seen.words}"
+        )
     if run.absent:
         problems.append(_ABSENT.format(_some(run.absent)))
     if run.contested:
@@ -303,7 +309,7 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         definite = outcome.definite[promise]
         seen = earliest([*finding.violations, *definite])
         certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
-        finding.violations = [] if damaged else certain
+        finding.violations = [] if damaged or run.outvoted else certain
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0
@@ -311,12 +317,18 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
                 finding.status = "inconclusive"
             doubts += [
                 f"{promise} failed at {one.node or one.island} in round {one.round},"
-                f" but {_way(run) if one.excuse else _GAP} may explain that: {one.words}"
+                f" but {_doubt(one, run, is_proven=one in certain)}: {one.words}"
                 for one in seen[: not damaged]
             ]
         outcome.verdict.promises[promise] = finding.status
     outcome.verdict.status = worst(outcome.verdict.promises.values())
     return doubts
+
+
+def _doubt(failure: Violation, run: RunInfo, *, is_proven: bool) -> str:
+    if is_proven:
+        return "only the machine that most hosts are with can decide the run"
+    return f"{_way(run) if failure.excuse else _GAP} may explain that"
 
 
 def _way(run: RunInfo) -> str:

@@ -11,7 +11,7 @@ from gridsieve.judge import tables
 from gridsieve.judge.terms import NEVER, QUIET, TIMELY
 from gridsieve.legacy.faults import FORMER_CAUSES, FULL_SOCKET, faults_of_format_1
 from gridsieve.legacy.folders import unrecorded
-from gridsieve.records.faults import CAUSES, KINDS, THINNED
+from gridsieve.records.faults import CAUSES, HAD_ORDER, KINDS, THINNED
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario.model import Scenario
@@ -61,7 +61,7 @@ def spans(rows: Iterable[tuple[Any, ...]]) -> list[FaultSpan]:
             raise ValueError(f"{kind!r} is no kind of fault")
         if detail == FULL_SOCKET:
             continue
-        if kind == "silence" and peer is None:
+        if kind == "silence" and peer is None and detail != HAD_ORDER:
             kind = LATE_ORDER
         ends = NEVER if (last := tables.whole(until)) is None else last
         if ends - start > TIMELY or kind != "skipped":

@@ -1,16 +1,23 @@
-"""What a run leaves untested while a whole island is away, as when its plant's host or rig is lost.
+"""What a run leaves untested while an island or a node is away, as when its host or rig is lost.
 
-Such rounds are a measured fault, which the controllers are not blamed for. But the grid was
-neither steered nor seen in them.
+Such rounds are a measured fault, which the controllers are not blamed for. But `held` says that
+the scenario ran, so they must be few, and must not have taken an event with them.
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import numpy as np
 
+from gridsieve.judge.case import CaseHit
+from gridsieve.judge.measured import LATE_ORDER
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import NEVER, PHYSICS, QUIET, START_UP, Array
+from gridsieve.judge.terms import PHYSICS, QUIET, Array
 from gridsieve.judge.verdict import Liar
+from gridsieve.scenario.model import Event
+
+_MOST_AWAY_S = 2.0  # of the grid's time, in all of an island's outages together
+_NEVER_RAN = "was not simulated, because of a measured fault"
 
 
 def _outages(setting: Setting, nodes: Array) -> list[range]:
@@ -49,7 +56,21 @@ def _first_changes(setting: Setting, outage: range) -> Iterator[int]:
 
 
 def problems(setting: Setting, liars: Iterable[Liar]) -> list[str]:
-    return _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, liars)
+    end = _due_until(setting)
+    found = _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, end)
+    found += islice(_unsimulated_events(setting, liars, end), 1)
+    if (row := unrun_row(setting)) is not None and row < end:
+        found.append(f"{setting.case.island.name}: a profile's row for round {row} {_NEVER_RAN}")
+    return found
+
+
+def _due_until(setting: Setting) -> int:
+    """The island's end. That is where its host ended, if it was given a ``stop`` of its own."""
+    case, outages = setting.case, _outages(setting, setting.timeline.away)
+    is_meant = any(host.asked_to_stop for host in case.run.hosts if host.islands)
+    if is_meant and outages and outages[-1].stop == case.rounds:
+        return outages[-1].start
+    return case.rounds
 
 
 def _of_a_rig(setting: Setting) -> list[str]:
@@ -62,24 +83,57 @@ def _of_a_rig(setting: Setting) -> list[str]:
     return []
 
 
-def _of_a_host(setting: Setting, liars: Iterable[Liar]) -> list[str]:
-    """An island that stays away has been tested only if it had most rounds and all its events.
-
-    A hijack has been had once its liars are isolated, or the time to notice any lie is up.
-    However short the run, a host that fails may take its last moments with it.
-    """
-    case, outages = setting.case, _outages(setting, setting.timeline.away)
-    is_meant = any(host.asked_to_stop for host in case.run.hosts if host.islands)
-    if is_meant or not outages or outages[-1].stop + START_UP <= case.rounds:
+def _of_a_host(setting: Setting, end: int) -> list[str]:
+    """Short rounds can make a whole run shorter than 2 s, so most of them must have run, too."""
+    case = setting.case
+    outages = [one for one in _outages(setting, setting.timeline.away) if one.start < end]
+    away = sum(map(len, outages))
+    seconds = away * case.settings.round_ms / 1000
+    if seconds <= _MOST_AWAY_S and away <= max(end - away, QUIET):
         return []
-    lost, isolated = outages[-1].start, {liar.node for liar in liars if liar.isolated_by}
-    words = f"{case.island.name} was away for good from round {lost} of {case.rounds}"
+    return [
+        f"{case.island.name} was away for {seconds:g} s of the grid's time, so its scenario did "
+        f"not run in full: {away} of {end} rounds, the first of them {outages[0].start}"
+    ]
+
+
+def _unsimulated_events(setting: Setting, liars: Iterable[Liar], end: int) -> Iterator[str]:
+    """A node that is away is cut off anyway, so a ``cut`` or ``link`` needs only one of its own."""
+    case, absences = setting.case, _Absences(setting, liars, end)
+    hits = {(hit.number, hit.node): hit for hit in case.hits}
     for number, event in case.events:
-        is_open = event.do == "hijack" and not isolated.issuperset(event.nodes)
-        needs = min(event.at + (PHYSICS if is_open else 1), event.until or NEVER)
-        if lost < needs and event.at < case.rounds:
-            return [f"{words}, so event {number} ({event.do}) did not test it"]
-    for due in _first_changes(setting, range(lost, case.rounds)):
-        return [f"{words}, so a profile's row for round {due} did not test it"]
-    ran = lost - sum(map(len, outages[:-1]))
-    return [f"{words}, so most of its run is untested"] * (case.rounds - ran > max(ran, QUIET))
+        named = event.named if event.at < end else []
+        missed = [node for node in named if absences.took(event, node, hits.get((number, node)))]
+        is_subsumed = event.do in ("cut", "link") and len(missed) < len(named)
+        if missed and not is_subsumed:
+            yield f"{missed[0]}: event {number} ({event.do} at round {event.at}) {_NEVER_RAN}"
+
+
+class _Absences:
+    """When an island's plant and each of its nodes were away, and which orders came too late."""
+
+    def __init__(self, setting: Setting, liars: Iterable[Liar], end: int) -> None:
+        timeline, self._end = setting.timeline, end
+        self._isolated = {liar.node for liar in liars if liar.isolated_by}
+        late = (fault for fault in setting.case.faults if fault.kind == LATE_ORDER)
+        self._untold = {(fault.start, fault.node) for fault in late}
+        self._plantless = _outages(setting, timeline.plantless)
+        self._away = {
+            name: _outages(setting, timeline.away[:, [node]])
+            for node, name in enumerate(setting.graph.names)
+        }
+
+    def took(self, event: Event, node: str, hit: CaseHit | None) -> bool:
+        """A hijack has been had once its liar is isolated, or the time to notice any lie is up."""
+        outages = self._away.get(node, [])
+        if hit is None:
+            return (event.at, node) in self._untold or any(event.at in one for one in outages)
+        if event.kind.stops:  # its row is the record of its signal
+            return False
+        if event.kind.moves_grid:
+            steps = [at for at in (hit.start, hit.until) if at < self._end]
+            return any(at in outage for outage in self._plantless for at in steps)
+        due = range(hit.start, min(hit.until, self._end))
+        away = sum(len(range(max(due.start, o.start), min(due.stop, o.stop))) for o in outages)
+        is_open = event.do == "hijack" and node not in self._isolated
+        return away > 0 and len(due) - away < (PHYSICS if is_open else 1)

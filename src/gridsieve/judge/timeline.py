@@ -43,6 +43,7 @@ class Timeline(Stretches):
         self.sensing = ~self._any("broken", graph.size)
         self.healthy = self.honest & self.sensing
         self.ordered = self._any("ordered", graph.size)
+        self.cleaned = self._any("cleaned", graph.size)
         self.slanders = self._any("slanders", graph.size)
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)

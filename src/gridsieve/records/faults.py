@@ -29,9 +29,11 @@ KINDS: Final[dict[str, Meaning]] = {
 FROZEN: Final = "frozen"
 LATE_START: Final = "late start"
 AFRESH: Final = "afresh"  # of a ``no_plant``: it ends in the first round of a new start-up
+HAD_ORDER: Final = "had order"  # of a ``silence`` with no peer
 CAUSES: Final = {
     FROZEN: "stood still with its host",
     LATE_START: "started late with its host",
+    HAD_ORDER: "had its reinstatement before the rest of its island",
     AFRESH: "its plant lost its state and started afresh, so 200 more rounds are start-up",
 }
 

@@ -3,12 +3,20 @@
 from __future__ import annotations
 
 from contextlib import suppress
+from enum import IntEnum
 from pathlib import Path
 
 import msgspec
 
 from gridsieve.records.mark import Mark
-from gridsieve.records.observations import Behind, FullSocket, Restarting, SlowCode, Unfinished
+from gridsieve.records.observations import (
+    Behind,
+    Broken,
+    FullSocket,
+    Restarting,
+    SlowCode,
+    Unfinished,
+)
 from gridsieve.system import folders
 
 FORMAT = 5
@@ -47,6 +55,18 @@ class Gone(msgspec.Struct, frozen=True, omit_defaults=True):
     last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
     restart: bool = False  # it started again in this round, and nothing says on which disk
     unseen: bool = False  # a log has them after all, but its next start went on without them
+
+
+class Rival(IntEnum):
+    """What another machine may make of a run, if the one that judges it lacks the end of a log."""
+
+    NONE = 0  # no other can say `held` or `broken`, unless it has the end of every log
+    MAY_KNOW_MORE = 1  # likewise, but one may have seen a break, so this one cannot say `held`
+    MAY_DECIDE = 2  # so this one can say neither
+
+
+def no_rival() -> Rival:
+    return Rival.NONE
 
 
 class HostRecord(msgspec.Struct):
@@ -94,8 +114,10 @@ class RunInfo(msgspec.Struct, kw_only=True):
     failed_round: int | None = None  # the first that any of them may have affected
     unbegun: list[tuple[int, str, str]] = []  # injected for after an island's end: at, do, island
     unlisted_round: int | None = None  # from this on, some hosts ran other events than are listed
+    voided: list[Broken] = []  # announced by a host after a stop that it had missed
     every_event: bool = False  # whatever is gone, a whole log has each event that was obeyed
     contested: bool = False  # another host may have given a verdict, on records that these lack
+    outvoted: bool = False  # and that one may be `held` or `broken`, so this one is neither
     hosts: list[HostRecord] = []
 
     def cell_of(self, host: int) -> Cell:

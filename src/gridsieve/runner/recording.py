@@ -5,6 +5,7 @@ Only that engine is imported, and only once the input has passed.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from importlib.util import find_spec
 from pathlib import Path
@@ -102,6 +103,18 @@ def record(
                 verdicts=verdicts,
                 judging=judging,
             )
+
+
+def repeated(
+    scenario: Scenario, source: str | Path, note: Callable[[str], object] = str
+) -> Scenario:
+    """For a virtual run. If ``source`` is a run folder's own, it gets the faults of that run."""
+    path = Path(source).expanduser()
+    if path.name != "scenario.toml" or not path.with_name("faults.parquet").exists():
+        return scenario
+    from gridsieve.runner import repeat
+
+    return repeat.with_measured_faults(scenario, path.parent, note)
 
 
 def _check_rig(scenario: Scenario, allowed: bool) -> None:

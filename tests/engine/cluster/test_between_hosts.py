@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import psutil
 import pytest
-from live_rigs import ENDLESS, NAMES, scenario, stop_alone, wait_for
+from live_rigs import ENDLESS, LONG_OUTAGE, NAMES, scenario, stop_alone, wait_for
 from machine_share import free_port
 from processes import alive
 
@@ -169,6 +169,7 @@ def test_a_stop_is_passed_on_when_the_host_that_gave_it_has_died(three, amiss):
 
 
 @pytest.mark.parametrize("disk", ["kept", "lost"])
+@LONG_OUTAGE
 def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
     first, *others = three(0, SLOW_DISK + SLOW_ORDERS + SLOW_SAVE * (disk == "kept"))
     amiss.touch()
@@ -183,7 +184,7 @@ def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
         command.ends(0)
     first.process.wait(120)
     # Its log was neither written nor sent, so over 2 s of that may be lost.
-    reasons = first.summary["inconclusive"]
+    reasons = first.reasons
     assert all(re.fullmatch(r"host 0 .* no log here has all of those rows", one) for one in reasons)
     first.ends(3 if reasons else 0)
     assert scenarios.read_resolved(first.out / "scenario.toml").events == [event]
@@ -203,6 +204,7 @@ def test_orders_do_not_wait_for_a_disk_that_hangs_if_another_host_has_them(three
     assert hosts[0].summary["rounds_run"] == end
 
 
+@LONG_OUTAGE
 def test_a_replacement_for_host_0_displaces_no_event_that_it_has_not_heard_of(three, part, amiss):
     first, second, third = three(2, CUT_OFF + DEAF)
     amiss.touch()
@@ -282,6 +284,7 @@ def test_an_event_is_neither_confirmed_nor_obeyed_until_enough_disks_have_it(
     assert hit["first_lie"] >= hit["round"] >= freed - 1
 
 
+@LONG_OUTAGE
 def test_events_are_injected_while_host_0_is_away(three, part):
     first, second, third = three(0, "")
     first.kill()
@@ -391,6 +394,7 @@ def test_the_log_of_a_host_that_stays_away_outlasts_its_backup(three):
     assert len(first.rounds_of("isle-1/0")) >= killed - 60
 
 
+@LONG_OUTAGE
 def test_a_host_that_is_frozen_over_a_stop_does_not_lengthen_the_run(three):
     first, second, third = three(0, "")
     third.signal_all(signal.SIGSTOP)
@@ -456,6 +460,7 @@ def test_hosts_that_are_all_told_to_end_leave_their_logs_with_host_0(three):
     assert first.rounds_of("isle-1/0")
 
 
+@LONG_OUTAGE
 def test_a_host_that_has_left_rejoins_while_it_is_cut_off(three, part, amiss, tmp_path):
     first, second, _ = three(1, CUT_OFF)
     second.process.terminate()

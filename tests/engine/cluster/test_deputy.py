@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from live_rigs import NAMES, hijack, scenario, wait_for
+from live_rigs import LONG_OUTAGE, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 from processes import alive
 
@@ -38,6 +38,7 @@ def test_the_next_host_gives_the_verdict_and_host_0_can_still_come_back(part, wr
 
 
 @pytest.mark.parametrize("options", [[], ["--no-tables"]])
+@LONG_OUTAGE
 def test_if_nothing_broke_it_names_the_command_that_gives_host_0_up(part, write, options):
     write(scenario(200, islands=3))
     lose(hosts := [part(index, 3, *WAIT, *options) for index in range(3)], 0)
@@ -47,7 +48,7 @@ def test_if_nothing_broke_it_names_the_command_that_gives_host_0_up(part, write,
     gatherers = [part(index, 3, *WAIT, *options, verb=["gather"]) for index in (1, 2)]
     for host in gatherers:
         host.ends(0)
-    assert gatherers[0].summary["status"] == "held"
+    assert not gatherers[0].reasons
 
 
 def test_a_part_that_host_0_started_saves_the_verdict(start, write):

@@ -10,7 +10,17 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, NAMES, SECRET, during, hijack, scenario, stop_alone, wait_for
+from live_rigs import (
+    ENDLESS,
+    LONG_OUTAGE,
+    NAMES,
+    SECRET,
+    during,
+    hijack,
+    scenario,
+    stop_alone,
+    wait_for,
+)
 from machine_share import free_port
 from processes import alive
 
@@ -89,6 +99,7 @@ def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
 @pytest.mark.parametrize(
     ("count", "victim", "disk"), [(2, 0, "keep"), (2, 1, "keep"), (3, 0, "empty"), (3, 1, "empty")]
 )
+@LONG_OUTAGE
 def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     """It is kept away for 40 rounds, and the run lasts until it has been back for 150."""
     step = {"at": 100, "do": "load", "island": "isle-0", "scale": 1.3}
@@ -115,7 +126,7 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     (restart,) = first.faults("restart", node=observer)
     assert f"disk={disk}" in restart["detail"] and restart["until"] > killed + 40
     assert killed - 50 <= restart["round"] <= killed + 1  # its backup had all but a second
-    assert first.summary["promises"]["durable"] == "held"
+    assert first.promise("durable") == "held"
     assert first.isolations() == {(f"isle-0/{place}", "isle-0/2") for place in (0, 1, 3)}
     assert store.read(first.out / "state" / observer).notices
     found = first.rows("verdicts", observer=observer, verdict="hijacked")
@@ -208,7 +219,8 @@ def test_a_host_that_never_comes_back_is_lost_and_leaves_its_hijack_untested(par
     (lost,) = first.faults("lost", node="isle-0/1")
     assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
     assert first.manifest["contested"] == (count == 2)
-    (reason,) = (first.settled() if count == 2 else first).summary["inconclusive"]
+    reason, other = (first.settled() if count == 2 else first).summary["inconclusive"]
+    assert other.startswith("isle-0/1: event 0 (hijack at round 220) was not simulated")
     assert reason.startswith("event 0 (hijack of isle-0/1) never") and not first.rows("events")
     assert "host 1 (127.0.0.2)" in first.text
 

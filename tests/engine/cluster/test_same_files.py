@@ -6,7 +6,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from live_rigs import ENDLESS, scenario, wait_for
+from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
@@ -210,6 +210,7 @@ LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks li
     ],
     ids=["held", "emptied", "late", "late and no disk"],
 )
+@LONG_OUTAGE
 def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     (tmp_path / "mine.py").write_text(LOGGER.format(opening))

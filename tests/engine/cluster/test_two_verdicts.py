@@ -58,19 +58,19 @@ def test_a_lost_host_leaves_a_run_held_if_over_half_remain(judged, count, status
     assert first.settled().summary["status"] == "held"
 
 
-TWO_WORLDS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks lost")
-
-
-@pytest.mark.parametrize("count", [2, pytest.param(3, marks=TWO_WORLDS)])
-def test_host_0_does_not_hold_a_run_that_its_replacement_finds_broken(judged, part, count):
+@pytest.mark.parametrize(
+    ("count", "old", "new"), [(2, "inconclusive", "broken"), (3, "held", "inconclusive")]
+)
+def test_of_host_0_and_its_replacement_only_one_decides(judged, part, count, old, new):
     first, silent = judged(count)
     status = first.summary["status"]
     first.out.rename(first.out.with_name("old"))
     spare = part(0, count, *PATIENT)
     silent.signal_all(signal.SIGCONT)
-    spare.ends(1)
-    if status == "held":
-        pytest.fail("one run is held and broken")
+    spare.ends(1, 3)
+    assert (status, spare.summary["status"]) == (old, new)
+    assert "stale" in spare.text and "a whim" in spare.text
+    assert spare.settled().summary["status"] == "broken"
 
 
 def test_a_host_that_restarts_after_its_vote_lets_none_stand_in(judged, part, tmp_path):

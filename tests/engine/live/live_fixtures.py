@@ -26,6 +26,12 @@ def start(tmp_path):
 
 
 @pytest.fixture
+def long_outage(monkeypatch):
+    """Where the test asks for status 0, 3 will do, if its only cause is what the outage took."""
+    monkeypatch.setattr(Command, "excused", (" was away for ", " was not simulated, because "))
+
+
+@pytest.fixture
 def write(tmp_path):
     return (tmp_path / "scenario.toml").write_text
 

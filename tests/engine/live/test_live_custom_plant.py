@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from live_rigs import ENDLESS, scenario, wait_for
+from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
 
 from gridsieve.engine.live import operator
 
@@ -38,6 +38,7 @@ class SoftStart(Forgetful):
 
 
 @pytest.mark.parametrize("plant", ["Told", "Seldom", "Forgetful"])
+@LONG_OUTAGE
 def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, tmp_path, plant):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = f'plant = "mine.py:{plant}"\nplant_options.charge_ah.0 = 100.0\n'
@@ -67,6 +68,7 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
         assert charge in before.values() or charge < before[max(before)]
 
 
+@LONG_OUTAGE
 def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, write, tmp_path):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = 'plant = "mine.py:SoftStart"\n'
@@ -80,7 +82,7 @@ def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, wr
     wait_for(lambda: sum(round > last for round in charges(tmp_path)) > 100)
     operator.stop(first.out)
     first.ends(3)
-    (reason,) = first.summary["inconclusive"]
+    (reason,) = first.reasons
     assert "started afresh" in reason and first.summary["promises"]["safe"] == "inconclusive"
     assert any("started afresh" in line for line in first.summary["measured_faults"])
 

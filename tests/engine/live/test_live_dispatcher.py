@@ -249,6 +249,16 @@ def test_a_stop_is_due_after_every_round_that_was_heard_of(tmp_path, slowdown, h
     assert (own.stop("asked"), own.book.stop.round) == (5051, due)
 
 
+@pytest.mark.parametrize("slowdown", [None, 1])
+def test_nor_before_the_rounds_that_a_suspend_has_hidden(tmp_path, monkeypatch, slowdown):
+    attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
+    slept_s, read = 2000 * own.timetable.period, time.clock_gettime
+    monkeypatch.setattr(
+        time, "clock_gettime", lambda at: read(at) + slept_s * (at == time.CLOCK_BOOTTIME)
+    )
+    assert own.stop("asked") == 5051 and own.book.stop.round >= 7050
+
+
 def test_an_open_ended_run_names_no_last_round(tmp_path):
     attach_workers(own := dispatcher(tmp_path, 0, 1, replace(MODEL, open_ended=True)))
     own.detach()

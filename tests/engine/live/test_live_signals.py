@@ -5,7 +5,7 @@ import signal
 from functools import partial
 
 import pytest
-from live_rigs import NAMES, hijack, scenario, wait_for
+from live_rigs import LONG_OUTAGE, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
@@ -115,6 +115,7 @@ class Lingers(Attack):
 
 
 @pytest.mark.parametrize("do", ["pause", "crash"])
+@LONG_OUTAGE
 def test_a_late_signal_counts_from_after_the_round_that_its_node_has_skipped_to(
     start, write, tmp_path, do
 ):
@@ -571,13 +572,10 @@ last = "run" in sys.orig_argv and Last()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no handler is left by then")
 def test_ctrl_c_after_the_verdict_leaves_its_status(start, write, tmp_path):
     write(scenario(40))
     (tmp_path / "sitecustomize.py").write_text(AT_THE_VERY_END)
     heeded = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)
     run = start("out", env={"PYTHONPATH": str(tmp_path)}, preexec_fn=heeded)
-    run.ends(0, -signal.SIGINT)
+    run.ends(0)
     assert run.summary["status"] == "held"
-    if run.process.returncode:
-        pytest.fail("it died of the signal")

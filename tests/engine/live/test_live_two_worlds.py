@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from live_rigs import CUT_OFF, ENDLESS, scenario, wait_for
+from live_rigs import CUT_OFF, ENDLESS, LONG_OUTAGE, scenario, wait_for
 
 from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import operator
@@ -48,6 +48,7 @@ def rejoin(part, folder, has_event: bool, code: str):
     return first
 
 
+@LONG_OUTAGE
 def test_a_host_that_rejoins_awaits_the_orders_of_hosts_that_are_slow_to_answer(part, tmp_path):
     rejoin(part, tmp_path, True, HEARS_LATE).ends(0)
 
@@ -61,6 +62,7 @@ def test_a_host_that_rejoins_while_it_is_cut_off_does_what_was_confirmed(part, t
 
 
 @pytest.mark.parametrize("backup", ["comes soon", "comes late"])
+@LONG_OUTAGE
 def test_a_battery_is_not_refilled_in_silence_by_the_loss_of_a_disk(part, write, backup):
     write(scenario(ENDLESS, islands=3) + "makes = [{droop = 0.05}, {capacity_kwh = 5.0}]\n")
     wait = "--wait", 90 if backup == "comes soon" else 15

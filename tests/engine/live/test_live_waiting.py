@@ -491,9 +491,11 @@ def test_a_monitor_that_is_a_round_behind_is_named_only_if_it_is_stopped(stopped
             monitor.send_signal(signal.SIGSTOP)
             os.waitpid(monitor.pid, os.WUNTRACED)
         pages = SimpleNamespace(column={status.DONE: [99, 99, 98], status.PID: [monitor.pid]}.get)
+        pages.get = lambda *_: 2.0  # the monitor's last word: time waits for host 1
         group = SimpleNamespace(pages=pages, _names=["node", "plant", "monitor"], _controllers=1)
         try:
             assert ProcessGroup.hung(group) == hung
+            assert ProcessGroup.laggard(group) == (None if stopped else 1)
         finally:
             monitor.kill()
 

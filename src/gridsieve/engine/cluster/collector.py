@@ -78,17 +78,20 @@ class Collector:
 
     def wins_vote(self, own: Server) -> bool:
         """After ``await_ends``. Host 0 wins no tie, as the other half may have replaced it."""
+        return self.share_of_votes(own) > 1 / 2
+
+    def share_of_votes(self, own: Server, alone: bool = False) -> float:
         here, votes = self._caller.hosts.here, set(own.left)
 
         async def ask(host: int) -> None:
             client = Client(self._caller, host)
-            if await client.insist(lambda: client.ask(Claim(), Done), _twice_more()):
+            if await client.insist(lambda: client.ask(Claim(alone), Done), _twice_more()):
                 votes.add(host)
 
-        if self._loop.run(own.votes_for(here)):
+        if self._loop.run(own.votes_for(here, alone)):
             votes.add(here)
         self._with_each(self._ended, ask, Interrupts())
-        return 2 * len(votes) > 1 + len(self._others)
+        return len(votes) / (1 + len(self._others))
 
     def collect(self, interrupts: Interrupts, logs: bool = True) -> None:
         """Fetch the ``logs``, each as soon as its host has ended, and then release the hosts.

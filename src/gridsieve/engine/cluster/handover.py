@@ -18,6 +18,7 @@ from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.part import Part
 from gridsieve.errors import SimulatorError
+from gridsieve.records.info import Rival
 from gridsieve.system.interrupts import Interrupts
 
 
@@ -74,6 +75,9 @@ class Handover:
         """Once host 0 has been awaited in vain, the first host that answers stands in for it."""
         server, interrupts = self._server, self._interrupts
         while not server.await_release({0}, interrupts):
+            if interrupts.interrupted and not server.relieved_by:
+                self.leave(lambda: True)
+                return None
             first = self._first_in_line()
             if server.relieved_by:
                 deputy, word = server.relieved_by.popitem()
@@ -113,11 +117,18 @@ class Handover:
             raise SimulatorError(self._not_collected())
         return self._loop.run(asking.first_in_line(self._caller))
 
-    def has_rival(self) -> bool:
-        """A stand-in cannot tell a dead host 0 from one that is cut off, and judges by itself."""
-        if self._part.host or self._collector is None:
-            return True
-        return not self._collector.wins_vote(self._server)
+    def rival(self) -> Rival:
+        """A stand-in needs over half of the hosts, so with half of them host 0 rules one out.
+
+        But the other half may have replaced host 0. And a stand-in cannot tell a dead host 0 from
+        one that is cut off, and has seen a break.
+        """
+        share = self._collector.share_of_votes(self._server, alone=True) if self._collector else 0
+        if self._part.host:
+            return Rival.MAY_KNOW_MORE if share > 1 / 2 else Rival.MAY_DECIDE
+        if share == 1 / 2:
+            return Rival.MAY_KNOW_MORE
+        return Rival.NONE if share > 1 / 2 else Rival.MAY_DECIDE
 
     def collect(self, logs: bool) -> None:
         if self._collector is not None:

@@ -164,6 +164,8 @@ class Claim(_Tagged):
     Host 0 is one side, and all who would stand in for it are the other.
     """
 
+    alone: bool = False  # it is also refused if another of the same side has had it
+
 
 class Leave(_Tagged):
     """To host 0, which has taken the asker's log. It has its vote until it calls again."""

@@ -55,6 +55,7 @@ from gridsieve.engine.live.processes.status import BACKUP, BACKUP_INCARNATION
 from gridsieve.engine.live.recorder import SEGMENT_S
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering import copies
+from gridsieve.records.info import Rival
 from gridsieve.records.observations import Failed, Observation
 from gridsieve.records.orders import EventId
 from gridsieve.records.segment import SegmentKey
@@ -179,8 +180,11 @@ class Cluster(Peers):
                 self._loop.run(self._pool.ask(0, Abandon(reason), Done))
 
     def earlier_log(self, held: HostLog, host: int) -> Iterator[bytes]:
-        backups = self._part.layout.backups(host)
+        """Host 0 has it too, if this host has left. Its backups may have left with it."""
         heard = list(self._joining.welcomes) if self._joining else []
+        backups = self._part.layout.backups(host)
+        if 0 in heard and 0 not in backups:
+            backups = [*backups, 0]
         return asking.earlier_log(self._loop, self._caller, held, backups, heard, self._interrupts)
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
@@ -342,8 +346,11 @@ class Cluster(Peers):
         self._save(ended=True)
         return self._handover.finish()
 
-    def has_rival(self) -> bool:
-        return self._handover is None or self._handover.has_rival()
+    def rival(self) -> Rival:
+        """Votes go by a host's index, so host 0's old machine may have won those of a spare."""
+        if self._handover is None or (self._part.host == 0 and self._is_spare):
+            return Rival.MAY_DECIDE
+        return self._handover.rival()
 
     def collect(self, logs: bool) -> None:
         if self._handover is not None:
@@ -421,13 +428,19 @@ class Cluster(Peers):
             started=terms is not None,
             terms=terms if request.terms else None,
             position=math.inf if self._ended else self._dispatcher.position(),
-            round=math.inf if self._ended else self._dispatcher.round(),
+            round=self._round(),
             due=self._dispatcher.position() or math.inf,
             stop=self._dispatcher.book.stop,
             gathering=handover is not None and handover.wants_logs_of(host),
             posted=self._dispatcher.posted(request.event) if request.event else None,
             headway=self._interrupts.headway,
         )
+
+    def _round(self) -> float | None:
+        """A host that is leaving has rounds left, so it must not pass for one that has ended."""
+        if self._ended:
+            return math.inf
+        return None if self._dispatcher.is_cut_short else self._dispatcher.round()
 
     def _spread_stop(self, own: bool) -> None:
         self._save_soon()

@@ -74,7 +74,7 @@ class Server:
         self.stop: Callable[[], Stop | None] = lambda: None
         self.may_have_a_twin: Callable[[], bool] = bool  # that could help another host stand in
         self._is_dismissed = False
-        self._is_for_host_0: bool | None = None
+        self._first_claim: int | None = None
         self._has_left_vote: Callable[[], bool] = bool
         self._collected = 0.0  # when somebody last asked for records, on the monotonic clock
         self._needed = 0.0  # when somebody last showed that it will
@@ -104,13 +104,15 @@ class Server:
         if welcome is not None and welcome.position != math.inf:
             self._has_left_vote = bool
 
-    async def votes_for(self, host: int) -> bool:
+    async def votes_for(self, host: int, alone: bool = False) -> bool:
         """The answer to a ``Claim``. The first one settles the side."""
         if self._has_left_vote() if host else self.may_have_a_twin():
             return False
-        if self._is_for_host_0 is None:
-            self._is_for_host_0 = host == 0
-        return self._is_for_host_0 == (host == 0)
+        if self._first_claim is None:
+            self._first_claim = host
+        if alone or host == 0:
+            return self._first_claim == host
+        return self._first_claim != 0
 
     def close(self) -> None:
         self._job.close()
@@ -244,7 +246,7 @@ class Server:
                 return Refused("it judges nothing")
             case Judging() if self.judge is not None:
                 return Judging(await asyncio.to_thread(self.judge, request.body))
-            case Claim() if not await self.votes_for(hello.host):
+            case Claim() if not await self.votes_for(hello.host, request.alone):
                 return Refused("another host gives the verdict")
             case Stay() | Claim() | Leave() | Release() | Farewell() | Relieve():
                 return Done()

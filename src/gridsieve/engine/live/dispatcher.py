@@ -61,6 +61,7 @@ class Dispatcher:
         self.stop_listeners: list[Callable[[bool], object]] = []  # each hears if it is from here
         self.timetable: Timetable | None = None  # once the time of round 0 is known
         self.heard_round = 0  # the furthest that another cell is known to have been in
+        self.is_cut_short = False  # whether the workers here have ended before their cell
         self._host = host
         self._rounds, self._is_open_ended = scenario.rounds, scenario.open_ended
         self._last_starts = [0] * hosts  # of the known events in each host's cell
@@ -242,7 +243,10 @@ class Dispatcher:
             timetable = self._time()
             due = timetable.ahead(timetable.due())
             own = timetable.end(due, _now(self._running.group.clock)) if self._running else 0
-            due = max(due, timetable.ahead(self.heard_round))  # this clock may have been suspended
+            if not self._alone:  # this clock may have stood still
+                due = max(
+                    due, timetable.ahead(max(self.heard_round, timetable.due_elsewhere() - 1))
+                )
             book.add_stop(Stop(due, end, failure, failed_round, self._host, own))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)

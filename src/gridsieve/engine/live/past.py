@@ -15,12 +15,16 @@ class Past(NamedTuple):
     rounds: int  # how far its log goes
     lag: float  # the rounds by which its time was then behind the wall clock
     left: dict[int, LeftOff]  # by island
+    closing: Segment | None = None  # its last, if it ended that start and so logged its stores
 
     @staticmethod
     def read(newest_first: Iterable[Segment], islands: int, period: float) -> "Past":
         rounds, lags_s, left = 0, list[float](), dict[int, LeftOff]()
         whole: set[int] = set()  # the islands whose rows reach back to their snapshots
+        closing = None
         for segment in newest_first:
+            if segment.end and not lags_s:
+                closing = segment
             rounds = max(rounds, segment.key.incarnation, segment.rounds)
             lags_s.append(next((one.seconds for one in ByKind(segment.observations)[Behind]), 0.0))
             snapshots = dict(segment.snapshots)
@@ -35,7 +39,7 @@ class Past(NamedTuple):
                         whole.add(found.island)
             if len(whole) == islands:
                 break
-        return Past(rounds, next(iter(lags_s), 0.0) / period, left)
+        return Past(rounds, next(iter(lags_s), 0.0) / period, left, closing)
 
     def reached(self, due: float) -> float:
         """Its cell's round, when the wall clock has one ``due``.

@@ -10,10 +10,8 @@ from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.operator import Looking
 from gridsieve.engine.live.part import Terms
-from gridsieve.records.observations import (
-    Failed,
-    Observation,
-)
+from gridsieve.records.info import Rival
+from gridsieve.records.observations import Failed, Observation
 from gridsieve.records.orders import EventId
 from gridsieve.records.segment import SegmentKey
 from gridsieve.system.interrupts import Interrupts
@@ -113,9 +111,9 @@ class Peers:
         """
         return []
 
-    def has_rival(self) -> bool:
-        """After ``finish``: whether another host may give a verdict too. If not, none ever will."""
-        return False
+    def rival(self) -> Rival:
+        """After ``finish``: what another host may make of the run, now or later."""
+        return Rival.NONE
 
     def collect(self, logs: bool) -> None:
         """After ``finish``: fetch the other hosts' ``logs`` or not, and release those hosts."""

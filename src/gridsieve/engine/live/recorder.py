@@ -31,6 +31,8 @@ from gridsieve.records.segment import (
     Start,
 )
 from gridsieve.records.superseded import superseded
+from gridsieve.runfolder.manifest import with_folders
+from gridsieve.system import folders
 from gridsieve.system.workers import trim_memory
 
 SEGMENT_S = 0.25
@@ -138,6 +140,24 @@ def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:
     """The images that are there. ``nodes`` has each one's island and place."""
     paths = {name: folder / "state" / name / store.FILE_NAME for name in nodes}
     return [(*nodes[name], path.read_bytes()) for name, path in paths.items() if path.is_file()]
+
+
+def restore_stores(
+    folder: Path, nodes: dict[str, tuple[int, int]], closing: Segment, last_start: int | None
+) -> int:
+    """Put back the stores that a start has logged at its end, unless this disk has run since.
+
+    Returns the start that last wrote the stores which are here now.
+    """
+    if last_start is not None and last_start > closing.key.incarnation:
+        return last_start
+    names, written = {place: name for name, place in nodes.items()}, []
+    for island, index, image in set(closing.stores) - set(read_stores(folder, nodes)):
+        written.append(name := f"state/{names[island, index]}/{store.FILE_NAME}")
+        folders.make((folder / name).parent, sync=False)
+        folders.replace(folder / name, image, sync=False)
+    folders.sync_all(folder, with_folders(written) if written else [])
+    return closing.key.incarnation
 
 
 def survey(folder: Path, nodes: list[str], last_start: int | None) -> list[Observation]:

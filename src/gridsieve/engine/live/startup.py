@@ -22,7 +22,7 @@ from gridsieve.engine.live.past import Past
 from gridsieve.engine.live.peers import Joined, Peers
 from gridsieve.engine.live.processes.status import DONE, FORKED, STAGE, WARM
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
-from gridsieve.engine.live.recorder import Recorder, survey
+from gridsieve.engine.live.recorder import Recorder, restore_stores, survey
 from gridsieve.engine.live.timetable import Timetable
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import InputError, SimulatorError
@@ -87,7 +87,10 @@ class Startup:
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         configs = Configs(part, joined.nonce, ports, past.left if past else None)
-        found = survey(part.folder, list(self._nodes), joined.last_start) if terms else []
+        last_start = joined.last_start
+        if past is not None and past.closing is not None:
+            last_start = restore_stores(part.folder, self._nodes, past.closing, last_start)
+        found = survey(part.folder, list(self._nodes), last_start) if terms else []
         part.reads.since = time.time()
         group = ProcessGroup(part, configs, sockets, self._dispatcher.brief(configs), terms is None)
         exits.callback(group.close)

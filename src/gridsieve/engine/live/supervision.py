@@ -116,6 +116,7 @@ class Supervision:
         if early and self.failure is not None and not self._superseded:
             self._dispatcher.stop("interrupted", f"{self._label()}{self.failure}", self._sound)
         if early:
+            self._dispatcher.is_cut_short = True
             self._cut_short(group)
         self._dispatcher.detach()
         rounds = min(max(group.furthest(), group.clock.first), group.clock.end)

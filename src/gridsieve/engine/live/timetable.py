@@ -21,6 +21,7 @@ class Timetable:
 
     def __init__(self, part: Part, period: float, epoch: float) -> None:
         self.epoch = epoch
+        self._boot_epoch = epoch + _suspended_s()
         self.period = period
         self.waits = part.waits
         self.cell = part.layout.cell
@@ -41,6 +42,10 @@ class Timetable:
 
     def due(self) -> float:
         return (time.monotonic() - self.epoch) / self.period
+
+    def due_elsewhere(self) -> float:
+        """The monotonic clock stands still in a suspend, which other hosts have not shared."""
+        return (time.monotonic() + _suspended_s() - self._boot_epoch) / self.period
 
     def ahead(self, round: float) -> int:
         """The round for an order to a host that is in this one."""
@@ -64,3 +69,8 @@ class Timetable:
 
     def islands(self, hosts: set[int]) -> set[str]:
         return {island for island, cell in self._cells.items() if cell[0] in hosts}
+
+
+def _suspended_s() -> float:
+    """Since this machine was booted."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - time.clock_gettime(time.CLOCK_MONOTONIC)

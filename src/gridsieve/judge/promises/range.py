@@ -62,13 +62,18 @@ def _of_healthy(chunk: Chunk, sensed: Array) -> Array:
     """By round, what healthy nodes sensed.
 
     A sample that sound sensors took before a reinstatement counts once the healthy node has it.
+    A node is healthy from when it has that order itself, even if others get it later.
     """
-    own = np.where(chunk.healthy, sensed, np.nan)
-    if chunk.honest.all() or not chunk.sample_age.any():
+    if chunk.honest.all():
+        return np.where(chunk.healthy, sensed, np.nan)
+    timeline = chunk.setting.timeline
+    sound = timeline.sensing[chunk.stretch]
+    healthy = chunk.healthy | sound & timeline.cleaned[chunk.stretch]
+    own = np.where(healthy, sensed, np.nan)
+    if not chunk.sample_age.any():
         return own
-    sound = chunk.setting.timeline.sensing[chunk.stretch]
     earlier = chunk.sampled(np.where(sound & ~chunk.honest, sensed, np.nan))
-    return np.hstack([own, np.where(chunk.healthy & (chunk.sample_age <= TIMELY), earlier, np.nan)])
+    return np.hstack([own, np.where(healthy & (chunk.sample_age <= TIMELY), earlier, np.nan)])
 
 
 def _inside(setting: Setting) -> Array:
