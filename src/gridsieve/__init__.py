@@ -9,11 +9,11 @@
 from typing import TYPE_CHECKING, Any
 
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.system.version import __version__ as __version__
 
 if TYPE_CHECKING:
     from gridsieve.api import Run, build, compare, load, open_run, run, save
 
-__version__ = "0.5.0.dev0"
 __all__ = [
     "InputError",
     "Run",

@@ -4,7 +4,7 @@ import hashlib
 from functools import cache
 from pathlib import Path
 
-from gridsieve import __version__
+__version__ = "0.5.0.dev0"
 
 
 @cache
