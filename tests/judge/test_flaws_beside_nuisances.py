@@ -163,7 +163,6 @@ def test_the_sound_controller_passes(tmp_path, name, nuisance):
     assert (broken(verdict), verdict.inconclusive) == (set(), [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value may predate the window")
 def test_a_node_that_is_mostly_paused_must_still_commit_its_own_setpoint(tmp_path):
     flaw, _, clause = FLAWS["commits another"]
     flawed = run_of(tmp_path / "run", flaw, during(now_and_then("pause", "i/0", 12, 9)))

@@ -49,8 +49,15 @@ def test_a_store_with_another_setpoint_breaks_durable(tmp_path):
 
 def test_an_older_commit_is_told_from_a_write_that_was_out_within_one_step():
     old, out = 1.0123456 + TINY * np.array([1, 2])
-    memory = Memory(9, 1.02, 1.02, 1.02, 1.02, True, np.array([old]), rounded([out]))
-    assert memory.allows(out) and not memory.allows(old)
+    memory = Memory(9, 1.02, 1.02, 1.02, 1.02, True, np.array([old]), rounded([out]), 5)
+    assert memory.allows(out, written=5) and not memory.allows(old, written=2)
+
+
+def test_a_write_that_was_out_may_have_the_value_of_an_older_commit():
+    old = 1.0123456
+    memory = Memory(9, 1.02, 1.02, 1.02, 1.02, True, np.array([old]), rounded([old]), 5)
+    assert memory.allows(old, written=5) and memory.allows(old)
+    assert not memory._replace(pending=np.array([1.02])).allows(old, written=5)
 
 
 def test_a_lie_smaller_than_a_step_is_on_record(tmp_path):

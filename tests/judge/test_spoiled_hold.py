@@ -76,10 +76,7 @@ class Resigned(Controller):
         return output
 
 
-EXCUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any faulty disk excuses it")
-
-
-@pytest.mark.parametrize("build", [Controller, pytest.param(Resigned, marks=EXCUSED)])
+@pytest.mark.parametrize("build", [Controller, Resigned])
 @pytest.mark.parametrize("landed", [False, True], ids=["never written", "overtaken"])
 def test_a_disk_that_is_only_slow_by_then_is_no_excuse(tmp_path, landed, build):
     slow, cut, full = event(0, "disk", "i/0", fault="slow", delay_ms=450), 40, 0

@@ -12,7 +12,16 @@ from gridsieve.judge.progress import Progressing
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SLOWEST_SYNC, STATUS_NAMES, TIMELY, Array
+from gridsieve.judge.terms import (
+    COMMIT,
+    JOINING,
+    NEVER,
+    QUIET,
+    SLOWEST_SYNC,
+    STATUS_NAMES,
+    TIMELY,
+    Array,
+)
 from gridsieve.records.rounding import differs, rounded
 
 ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
@@ -32,16 +41,20 @@ class Memory(NamedTuple):
     pending: Array = np.empty(0)
     confirmed: int = 0  # the round in which that one ended
 
-    def allows(self, stored: float) -> bool:
-        """Its store is never older than its last row. If it ran on, that may be much newer."""
-        if math.isnan(self.committed):
+    def allows(self, stored: float, written: int = NEVER) -> bool:
+        """Its store is never older than its last row. If it ran on, that may be much newer.
+
+        A setpoint can return to a value that was committed before. Then only the round in which
+        the store was ``written`` tells a write that was out from one that was undone.
+        """
+        if math.isnan(self.committed) or stored == self.committed:
             return True
-        if stored == self.committed or stored in self.pending:
+        if stored in self.earlier and written < self.confirmed - 1:
+            return False
+        if stored in self.pending or rounded(stored) in self.pending:  # as the records have it
             return True
         if stored in self.earlier:
             return False
-        if rounded(stored) in self.pending:  # a moving setpoint is on record as rounded
-            return True
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
         return not math.isnan(stored)
@@ -113,20 +126,31 @@ class CommitCheck(Progressing):
             (COMMIT, "rounds"),
             describe_wait,
         )
+        self._values(chunk, fresh)
 
-        def describe_value(row: int, node: int) -> tuple[str, str]:
+    def _values(self, chunk: Chunk, fresh: Array) -> None:
+        """Each ``fresh`` commit has a recent setpoint, or one from since the commit before."""
+        committed, timeline = chunk.committed, self._setting.timeline
+
+        def describe(row: int, node: int) -> tuple[str, str]:
             words = f"it committed {committed[row, node]:.6f}, no recent setpoint of its own"
             return self._names[node], words
 
-        # A restart brings back an older value, and a slow disk or a long pause confirms one.
-        fresh &= windows.previous(chunk.present, True) & ~chunk.fresh
-        fresh &= ~windows.lately(hindered | ~chunk.honest | timeline.away[chunk.stretch], QUIET)
-        fresh &= windows.count(~chunk.present, QUIET) <= COMMIT
-        low, high = (windows.trailing(extreme, setpoint, QUIET) for extreme in (np.fmin, np.fmax))
-        low, high, value = (rounded(values[fresh]) for values in (low, high, committed))
+        unseen = ~chunk.honest | (timeline.unrecorded | timeline.thinned[:, None])[chunk.stretch]
+        unseen = chunk.accrued("unseen since a commit", unseen, ~windows.previous(fresh, False)) > 0
+        # A restart brings back an older value, and so may a first row that lacks its forerunners.
+        begins = chunk.fresh | (chunk.running & ~chunk.present)
+        reloads = chunk.accrued("no row yet", begins, ~windows.previous(chunk.present, False)) > 0
+        fresh = fresh & ~(unseen | reloads | chunk.fresh)
+        fresh[: chunk.new.start] = False
+        recent = (windows.trailing(end, chunk.setpoint, QUIET)[fresh] for end in (np.fmin, np.fmax))
         foreign = np.zeros_like(fresh)
-        foreign[fresh] = ~((low <= value) & (value <= high))
-        self._scorecard.sweep(chunk, "what is committed was the setpoint", foreign, describe_value)
+        foreign[fresh] = ~_between(committed[fresh], *recent)
+        for row, node in np.argwhere(foreign).tolist():  # a slow disk or a pause confirms late
+            pending = self._recall(chunk, node, row).pending
+            span = (end.reduce(pending, initial=np.nan) for end in (np.fmin, np.fmax))
+            foreign[row, node] = not _between(committed[row, node], *span).all()
+        self._scorecard.sweep(chunk, "what is committed was the setpoint", foreign, describe)
 
     def _joining(self, chunk: Chunk) -> None:
         joining = chunk.honest & chunk.active & (chunk.status == JOINING)
@@ -197,9 +221,15 @@ class CommitCheck(Progressing):
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
         earlier, older = chunk.committed[:last, node], self.memories[node]
         other = np.flatnonzero(np.abs(earlier - committed) > 0)
+        unchanged = older.committed == committed or math.isnan(older.committed)
         since = int(other.max(initial=0))
         pending, confirmed = chunk.setpoint[since : last + 1, node], chunk.first + since + 1
-        if not len(other) and older.committed == committed:
+        if not len(other) and unchanged:
             pending, confirmed = np.union1d(older.pending, pending), older.confirmed
         history = earlier[other], pending.copy(), confirmed
         return Memory(round, chunk.setpoint[last, node], committed, low, high, final, *history)
+
+
+def _between(value: Array, low: Array, high: Array) -> Array:
+    """As far as the records' rounding shows."""
+    return np.asarray((rounded(low) <= rounded(value)) & (rounded(value) <= rounded(high)))

@@ -99,7 +99,7 @@ class Durable(Check):
         coeval = stored.round <= self._last
         if self.names[node] in self._copied:
             coeval = memory.confirmed <= self._as_of(node, stored) <= memory.round
-        if coeval and not memory.allows(stored.setpoint):
+        if coeval and not memory.allows(stored.setpoint, stored.round):
             yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
     def _records(self, node: int, stored: stores.Stored, damage: list[Damage]) -> _Faults:

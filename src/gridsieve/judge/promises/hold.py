@@ -20,6 +20,8 @@ from gridsieve.judge.terms import (
 )
 from gridsieve.records.rounding import differs
 
+_MOST_SYNCS = 3  # one that a full disk refuses late, one that is out as the node freezes, its own
+
 
 def moved(chunk: Chunk, still: Array) -> tuple[Array, Array]:
     """Where a setpoint, and where its converter, moved although the node was to keep still."""
@@ -97,10 +99,20 @@ class Hold(Check):
         self.scorecard.sweep(chunk, "the converter stays", converter, describe_converter)
         apart = holding & (chunk.status != JOINING) & (setpoint != committed)
         disk, overtaken = chunk.syncs.known, self._overtaken(chunk)
-        if apart.any():  # a slow or full disk may also not have taken a first setpoint yet
-            troubled = (disk > 0) & (np.isnan(committed) | overtaken)
-            apart &= ~windows.lately(troubled, NOTICE)
-        self.scorecard.sweep(chunk, "the setpoint is committed", apart, describe_gap)
+        unchanged = disk == windows.previous(disk, np.nan)
+        writing = chunk.accrued("rounds of writing", chunk.active, apart & unchanged)
+        # A slow or full disk may also not have taken a first setpoint yet.
+        troubled = (disk > 0) & (np.isnan(committed) | overtaken)
+        troubled &= writing <= _MOST_SYNCS * np.maximum(disk, chunk.syncs.most)
+        waits = apart & windows.lately(troubled, NOTICE)
+        self.scorecard.sweep(chunk, "the setpoint is committed", apart & ~waits, describe_gap)
+        self.scorecard.gauge(
+            chunk,
+            "rounds from a disk's recovery to its commit",
+            np.where(waits & ~troubled, windows.streak(~troubled), -1),
+            (NOTICE, "rounds"),
+            describe_gap,
+        )
 
     def _overtaken(self, chunk: Chunk) -> Array:
         """Where a write that was out as a node froze has landed, and a full disk has kept it."""
