@@ -4,6 +4,7 @@ import json
 import tomllib
 from collections import defaultdict
 from collections.abc import Iterator
+from copy import copy
 from functools import cached_property
 from pathlib import Path
 
@@ -27,8 +28,8 @@ COLUMNS = {
     "links": "a b",
 }
 LONG = "rounds", "plant", "buses"
-STATUS_NAMES = ["ok", "degraded", "joining", "sensor_fault"]
-OK, DEGRADED, JOINING, SENSOR_FAULT = range(4)
+STATUS_NAMES = ["ok", "degraded", "joining", "sensor_fault", "dark"]
+OK, DEGRADED, JOINING, SENSOR_FAULT, DARK = range(5)
 VERDICT_NAMES = ["trusted", "stale", "suspect", "faulty", "hijacked"]
 TRUSTED, STALE, SUSPECT, FAULTY, HIJACKED = range(5)
 SETTLE = 200
@@ -163,18 +164,50 @@ class Island:
         self._follow_links()
         self._find_pieces()
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
-        self.grid.find_stir(self.quiet & ~lately(self._had_to_shed(), SETTLE))
+        shed = [part.during & part._had_to_shed() for part in self.sections()]
+        self.grid.find_stir(self.quiet & ~lately(np.any(shed, axis=0), SETTLE))
+
+    def sections(self) -> Iterator["Island"]:
+        """The island as each powered section sees it. That holds only `during` its rounds."""
+        for buses, rounds in self.grid.sections:
+            part, own = copy(self), buses[: len(self.nodes)]
+            part.grid, part.during, part.inside, part.own = (
+                self.grid.only(buses),
+                rounds,
+                buses,
+                own,
+            )
+            if not buses.all():
+                part._count_alone()
+            yield part
+
+    def _count_alone(self) -> None:
+        """Pieces and majorities, of its own nodes."""
+        own = self.own
+        mates = (self.piece[:, :, None] == self.piece[:, None]) & (self.piece >= 0)[:, None] & own
+        near = (self.group[:, :, None] == self.group[:, None]) & own
+        healthy = self.healthy & own
+        self.majority = 2 * mates.sum(axis=2) > own.sum()
+        self.mates = mates.sum(axis=2)
+        self.liars_near = (near & ~self.honest[:, None]).sum(axis=2)
+        most = 2 * (near & healthy[:, None]).sum(axis=2) > near.sum(axis=2)
+        self.assumed = self.few & (most | ~healthy).all(axis=1) & healthy.any(axis=1)
+        self.whole = self.running[:, own].all(axis=1) & healthy.any(axis=1)
+        self.whole &= (self.mates * healthy).max(axis=1) == healthy.sum(axis=1)
 
     def _had_to_shed(self) -> np.ndarray:
         """When a relay's bus was near its threshold, and the controllers could not help that."""
         grid = self.grid
-        able = self.whole & (self.healthy & self.commits).all(axis=1) & grid.bears(grid.stated_load)
+        if not grid.converts.any():
+            return np.ones(self.rounds, bool)
+        able = self.whole & (self.healthy & self.commits)[:, self.own].all(axis=1)
+        able &= grid.bears(grid.stated_load)
         back = lately(np.diff(grid.shed.astype(int), axis=0, prepend=0) < 0, 50) & ~grid.shed
         stiffness = ~grid.at_limit(self.column["share"])[1] @ (grid.rating / grid.sheet["droop"])
         droop = (grid.stated_load * back).sum(axis=1) / stiffness.clip(1e-9)
         sag = 1 - self.column["voltage"][:, grid.converts].mean(axis=1)
         theirs = able * (sag - sag.clip(0, droop.clip(0)))
-        return (self.voltage + theirs[:, None] < grid.shed_below + 0.01).any(axis=1)
+        return (self.voltage + theirs[:, None] < grid.shed_below + 0.01)[:, self.inside].any(axis=1)
 
     def _read(self, name: str, names: list[str]) -> None:
         """Each column of a long table by round and node, with NaN where there is none."""
@@ -329,7 +362,7 @@ class Island:
     def _find_pieces(self) -> None:
         """Label the healthy pieces, and mark the rounds inside the promises' assumptions."""
         self.piece = np.full(self.ran.shape, -1)
-        self.size, self.liars_near = np.zeros((2, *self.ran.shape), int)
+        self.size, self.liars_near, self.group = np.zeros((3, *self.ran.shape), int)
         self.assumed, self.assumed_mended, self.whole = np.zeros((3, self.rounds), bool)
         settled = self.honest & ~lately(~self.sound, 260)
         state = np.c_[self.connects[:, self.linked], self.healthy, self.running, settled]
@@ -341,6 +374,7 @@ class Island:
             if count > connected_components(self.unspiked[r] & np.outer(up, up))[0]:
                 self.edges |= {r, end}
             group = connected_components(self.connects[r])[1]
+            self.group[r:end] = group
             self.piece[r:end] = np.where(up, piece, -1)
             self.size[r:end] = np.bincount(piece)[piece] * up
             self.liars_near[r:end] = np.bincount(group, ~self.honest[r])[group]
@@ -350,6 +384,7 @@ class Island:
                 most = all(good[group == g].mean() > 0.5 for g in set(group[up]))
                 flags[r:end] = few and most and good.any()
         crowded = ((~self.healthy).astype(int) @ self.linked > self.f) & self.healthy
+        self.few, self.mates = ~crowded.any(axis=1), self.size
         self.robust = is_robust(self.linked, self.f)
         dormant, plugged = np.zeros((2, *self.alive.shape), bool)
         for event in self.of("crash", "pause"):

@@ -1,10 +1,12 @@
 """An island's loads, limits and lines by round, from the scenario and its `equipment` table."""
 
+from copy import copy
 from functools import cached_property
 
 import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
+from scipy.sparse.csgraph import connected_components
 
 STEP = 2.0**-18  # a value in a table is within half of this of the true one
 
@@ -100,6 +102,7 @@ class Grid:
         self.tracks = stated("mppt", False)[:n] > 0
         self.shed_below, self.shed = stated("shed_below", -np.inf), np.zeros(self.load.shape, bool)
         self.stated_load, self._stated = self.load, self.moving
+        self._find_sections()
         if (folder.path / "equipment.parquet").exists():
             self._equip(pq.read_table(folder.path / "equipment.parquet").to_pandas())
 
@@ -116,6 +119,37 @@ class Grid:
         # A current loop comes only so near to a limit within one round.
         left = np.exp(-2 * np.pi * sheet["current_loop_hz"] * folder.scenario["round_ms"] / 1000)
         self.trails = 3 * left * spec.get("dynamics", False)
+
+    def _find_sections(self) -> None:
+        """Each powered section's buses and rounds, and where there is no source."""
+        found = {}
+        for closed in np.unique(self.closed, axis=0):
+            joined = self.host[:, None] == self.host
+            for a, b in np.array(self.ends, int).reshape(-1, 2)[closed]:
+                joined[a, b] = True
+            count, labels = connected_components(joined, directed=False)
+            for label in range(count):
+                buses = tuple(labels == label)
+                found[buses] = found.get(buses, False) | (self.closed == closed).all(axis=1)
+        fed = np.zeros(self.load.shape, bool)
+        for buses, rounds in found.items():
+            gives = (self.ceiling[:, buses[: len(self.rating)]] > 0).any(axis=1)
+            fed |= np.outer(rounds & (gives | (self.load[:, buses].sum(axis=1) < 0)), buses)
+        self.dead = ~fed & fed.any(axis=1, keepdims=True)
+        self.sections = [
+            (np.array(buses), powered)
+            for buses, rounds in found.items()
+            if (powered := rounds & ~self.dead[:, buses.index(True)]).any()
+        ]
+
+    def only(self, buses: np.ndarray) -> "Grid":
+        """As if no other bus had a load or a converter."""
+        part, nodes = copy(self), buses[: len(self.rating)]
+        vars(part).pop("bearable", None)
+        part.parts, part.load = self.parts * buses, self.load * buses
+        part.stated_load = self.stated_load * buses
+        part.rating, part.converts = self.rating * nodes, self.converts & nodes
+        return part
 
     def _equip(self, rows: pd.DataFrame) -> None:
         """Batteries, MPPT and relays go by the plant's state, so only the run can tell of them."""

@@ -162,18 +162,36 @@ def overloaded(isle: Island, others: np.ndarray) -> np.ndarray:
 
 
 def agreement_binds(isle: Island) -> np.ndarray:
-    return isle.quiet & isle.assumed & isle.covered & isle.grid.bearable
+    """By round: the part of the nodes that it binds."""
+    free_to_differ = sum(part.during * ~binds(part) * part.own.mean() for part in isle.sections())
+    return (1 - free_to_differ) * (isle.quiet & isle.few & isle.covered)
+
+
+def binds(part: Island) -> np.ndarray:
+    return part.during & part.quiet & part.assumed & part.covered & part.grid.bearable
 
 
 def agreement(isle: Island) -> Iterator[str]:
+    for part in isle.sections():
+        yield from agreement_in(part)
+    dead = isle.grid.dead[:, : len(isle.nodes)] & (abs(isle.column["voltage"]) < 0.001)
+    dark = ~lately(~dead, 50) & isle.healthy & isle.running & (isle.quiet & isle.few)[:, None]
+    yield from first(isle, dark & (isle.status == OK), "ok in a dead section")
+
+
+def agreement_in(isle: Island) -> Iterator[str]:
     grid, share, n = isle.grid, isle.column["share"], len(isle.nodes)
-    judged, slack = agreement_binds(isle), 2 * grid.stir + 1e-12
+    judged, slack = binds(isle), 2 * grid.stir + 1e-12
+    if not judged.any() or not grid.converts.any():
+        return
     hot = isle.quiet[:, None] & (abs(share) >= grid.limits["share"] - 0.03)
-    stuck = lately(grid.near(grid.past_limits(isle.voltage, 0.01))[:, :n] | hot, SETTLE)
-    outvoted = ~isle.majority & (isle.liars_near >= isle.size)
+    stuck = lately(
+        grid.near(grid.past_limits(isle.voltage, 0.01) & ~grid.dead)[:, :n] | hot, SETTLE
+    )
+    outvoted = ~isle.majority & (isle.liars_near >= isle.mates)
     for label in np.unique(isle.piece[isle.size > 1]):
-        member = (isle.piece == label) & (isle.size > 1) & judged[:, None]
-        led = 2 * (member & ~stuck).sum(axis=1, keepdims=True) > n
+        member = (isle.piece == label) & (isle.size > 1) & judged[:, None] & isle.own
+        led = 2 * (member & ~stuck).sum(axis=1, keepdims=True) > isle.own.sum()
         for name, among in (("voltage", member), ("share", member & ~outvoted & (led | ~stuck))):
             gap = spread(isle.column[f"est_{name}"], among)
             yield from first(isle, gap > 0.005 + slack, f"est_{name} apart", gap)
@@ -198,6 +216,7 @@ def agreement(isle: Island) -> Iterator[str]:
     steps = np.minimum(sheet["current_step"], sheet["voltage_step"] / sheet["droop"])
     limit, error = steps.max(initial=0.01, where=blind), grid.sheet["current_error"]
     steers |= could_be_suited(isle, isle.healthy & ~steers & grid.converts, limit)[:, None]
+    steers &= isle.own
     at_floor, at_ceiling = grid.at_limit(share, 0.01)
     highs = np.where(isle.healthy & steers & ~at_floor, share - error, -np.inf)
     lows = np.where(isle.healthy & steers & ~at_ceiling, share + error, np.inf)
@@ -210,7 +229,7 @@ def could_be_suited(isle: Island, frozen: np.ndarray, limit: float) -> np.ndarra
     grid, share, droop = isle.grid, isle.column["share"], isle.grid.sheet["droop"]
     if not frozen.any():
         return np.ones(isle.rounds, bool)
-    voltage = grid.voltages_if_shared(isle.healthy, share)
+    voltage = grid.voltages_if_shared(isle.healthy & isle.own, share)
     equal = grid.shared_equally(isle.healthy, share, voltage)[1]
     off = isle.column["followed"] - droop * equal - voltage[:, : len(isle.nodes)]
     near = ~(frozen & (abs(off) > 0.01)).any(axis=1)
@@ -271,6 +290,9 @@ def stale(isle: Island) -> Iterator[str]:
     passes = isle.connects | isle.tapped.transpose(0, 2, 1)  # a tap delays nothing on the way back
     rough = lately(~(passes & (isle.loss == 0) & (isle.flight == 0)), 20)
     tapped = lately(isle.deceived, SETTLE)  # then it is not only late, unless nothing comes
+    switched = lately(np.diff(isle.grid.closed, axis=0, prepend=isle.grid.closed[:1]), SETTLE).any(
+        1
+    )
     misled = lately(~isle.assumed_mended, 10)
     for row in isle.verdicts:
         r, i, j, mark = row["round"], row["i"], row["j"], row["verdict"]
@@ -278,13 +300,13 @@ def stale(isle: Island) -> Iterator[str]:
             mark in ("suspect", "faulty")
             and isle.honest[r, i]
             and innocent[r, j]
-            and rough[r, j, i]
+            and (rough[r, j, i] or switched[r])
         ):
             silent = not heard[r, j, i] and isle.running[max(r - 10, 0) : r + 1, i].all()
             groundless = clean[r] or (not misled[r] and mark == "faulty")
             groundless &= seen_healthy(isle, r, i, j)
             if (groundless and not tapped[r, j, i]) or (silent and not misled[r]):
-                yield f"a late neighbor is blamed: {row}"
+                yield f"lateness or switching is blamed: {row}"
     reach = isle.audible & isle.audible.transpose(0, 2, 1) & isle.running.all(axis=1)[:, None, None]
     reach &= ~isle.tapped & ~changed
     kept = np.isin(isle.holds, (SUSPECT, FAULTY)) & ~lately(~reach, SETTLE)
@@ -310,6 +332,7 @@ def outside_limits(isle: Island) -> dict[str, np.ndarray]:
         axis=0
     )
     past = isle.grid.past_limits(isle.extremes("voltage")).any(axis=0) & isle.grid.is_bus
+    past &= ~isle.grid.dead | (isle.extremes("voltage")[1] > isle.grid.limits["voltage"][1])
     found = {"share": over, "voltage": past}
     starts = [0, *(fault["until"] or 0 for fault in isle.faults if fault["detail"] == "afresh")]
     started = ~lately(np.isin(np.arange(isle.rounds), starts), SETTLE - 1)
@@ -317,8 +340,9 @@ def outside_limits(isle: Island) -> dict[str, np.ndarray]:
 
 
 def unsafe(isle: Island, out: np.ndarray) -> np.ndarray:
-    calm = isle.quiet & (isle.grid.stir <= 0.01) & isle.whole
-    return out & (calm[:, None] | (count_lately(out, SETTLE - 1) > 20))
+    whole = sum(np.outer(part.during & part.whole, part.inside) for part in isle.sections())
+    calm = (isle.quiet & (isle.grid.stir <= 0.01))[:, None] & (whole > 0)[:, : out.shape[1]]
+    return out & (calm | (count_lately(out, SETTLE - 1) > 20))
 
 
 def safe(isle: Island) -> Iterator[str]:
@@ -328,27 +352,36 @@ def safe(isle: Island) -> Iterator[str]:
 
 def without_cause(isle: Island) -> Iterator[str]:
     """What the controller promises of promise 7: no incident lacks a cause."""
-    grid, share, n = isle.grid, isle.column["share"], len(isle.nodes)
+    grid = isle.grid
     step = (abs(np.diff(grid.moving, axis=0, prepend=grid.moving[:1])) > 0.05).any(axis=1)
     for event in isle.events:
         if event["do"] in ("trip", "line") or event["kind"] in DRIVES:
             step |= np.isin(np.arange(isle.rounds), [event["round"], event["until"] or -1])
-    at_floor, at_ceiling = grid.at_limit(share)
     for what, out in outside_limits(isle).items():
-        if not out.any():
-            continue
-        cause = overload_or_weak_lines(isle) | lately(step, 3) | ~free(isle).any(axis=1)
-        cause = np.repeat(cause[:, None], out.shape[1], axis=1)
-        more = share < 0 if what == "share" else isle.column["voltage"] < 1
-        held = ~free(isle) | np.where(more, at_ceiling, at_floor)
-        cause[:, :n] |= held
-        if what == "voltage":
-            cause |= (held.all(axis=1) & overloaded(isle, on_droop_lines(isle)))[:, None]
-            room = free(isle) & (abs(share) < 0.95 * grid.limits["share"])
-            blind = (free(isle) & ~isle.majority).any(axis=1, keepdims=True)
-            cause |= blind & ~grid.near(np.pad(room, ((0, 0), (0, out.shape[1] - n))))
-            cause |= ~isle.assumed[:, None]
-        yield from first(isle, unsafe(isle, out & ~cause), f"unsafe {what} without a cause")
+        caused = np.zeros_like(out)
+        for part in isle.sections() if out.any() else ():
+            there = np.outer(part.during, part.inside)[:, : out.shape[1]]
+            caused |= there & (causes(part, what, out.shape[1]) | lately(step, 3)[:, None])
+        yield from first(isle, unsafe(isle, out & ~caused), f"unsafe {what} without a cause")
+
+
+def causes(isle: Island, what: str, width: int) -> np.ndarray:
+    grid, share, n = isle.grid, isle.column["share"], len(isle.nodes)
+    if not grid.converts.any():
+        return np.ones((isle.rounds, width), bool)
+    at_floor, at_ceiling = grid.at_limit(share)
+    cause = overload_or_weak_lines(isle) | ~free(isle).any(axis=1)
+    cause = np.repeat(cause[:, None], width, axis=1)
+    more = share < 0 if what == "share" else isle.column["voltage"] < 1
+    held = ~free(isle) | np.where(more, at_ceiling, at_floor)
+    cause[:, :n] |= held
+    if what == "voltage":
+        cause |= (held.all(axis=1) & overloaded(isle, on_droop_lines(isle)))[:, None]
+        room = free(isle) & (abs(share) < 0.95 * grid.limits["share"])
+        blind = (free(isle) & ~isle.majority).any(axis=1, keepdims=True)
+        cause |= blind & ~grid.near(np.pad(room, ((0, 0), (0, width - n))))
+        cause |= ~isle.assumed[:, None]
+    return cause
 
 
 PROMISES = {

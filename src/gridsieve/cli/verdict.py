@@ -30,6 +30,7 @@ def pace(engine: str, slowdown: float | None) -> str:
 
 def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
     from gridsieve.judge import words
+    from gridsieve.tools.summary import blackout
 
     rows = [
         (
@@ -54,7 +55,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
         *_lists(verdict),
         *_breaks(verdict, folder),
         "",
-        text(_conclusion(verdict), terminal.STYLES[verdict.status]),
+        text(f"{_conclusion(verdict)}{blackout(verdict)}.", terminal.STYLES[verdict.status]),
         *(_gate(verdict.gate) if verdict.gate else []),
         *closing,
     )
@@ -173,6 +174,8 @@ def _lists(verdict: Verdict) -> Iterator[str]:
     }
     for title, lines in (
         ("Liars:", liars),
+        ("Split:", [words.split(one) for island in verdict.islands for one in island.splits]),
+        ("Dead, with no source:", [words.dead(*one) for one in verdict.dead_sections()]),
         ("Incidents:", incidents),
         ("Off the common share, though at no limit:", astray),
         ("Not judged:", departures),
@@ -221,9 +224,9 @@ def _conclusion(verdict: Verdict) -> str:
         return [promise for promise, found in verdict.promises.items() if found == status]
 
     if verdict.status == "broken":
-        return f"Broken: {', '.join(those('broken'))}."
+        return f"Broken: {', '.join(those('broken'))}"
     if verdict.status == "inconclusive":
-        return "Inconclusive."
+        return "Inconclusive"
     if those("not_exercised"):
-        return f"No promise broke. Not put to the test: {', '.join(those('not_exercised'))}."
-    return "All seven promises held."
+        return f"No promise broke. Not put to the test: {', '.join(those('not_exercised'))}"
+    return "All seven promises held"

@@ -13,6 +13,7 @@ from gridsieve.judge.verdict import PROMISES, THINNED_WORDS, Departure
 _RESTS_ON = {
     "neighbors": ["range", "agreement", "caught"],
     "minority": ["agreement", "caught"],
+    "section_minority": ["agreement"],
     "healthy_majority": ["range"],
     "size": ["agreement"],
     "span": ["agreement"],
@@ -21,23 +22,30 @@ _RESTS_ON = {
 }
 _WORDS = {
     "load": f"its load is over {LOADING} of what its converters can give or take",
+    "section_minority": "in one of its sections, half or more of the nodes are compromised",
     "plant_rows": "the plant's rows are missing",
 }
 
 
 def excuses(chunk: Chunk, promise: str) -> Iterator[tuple[str, Array]]:
-    """Each assumption of a promise that the chunk leaves, with the rounds that this touches."""
-    for name, rounds in chunk.outside.items():
+    """Each assumption of a promise that the chunk leaves, with the cells that this touches.
+
+    Those of `agreement` may have a column for each node. The others have one for all.
+    """
+    for name, left in chunk.outside.items():
         if promise in _RESTS_ON[name]:
-            looks_back = (promise, name) == ("range", "plant_rows")
-            yield name, windows.lately(rounds, QUIET) if looks_back else rounds
+            if (promise, name) == ("range", "plant_rows"):
+                left = windows.lately(left, QUIET)
+            if (promise, name) == ("agreement", "minority"):  # each section has its own
+                left = left & ~chunk.sections.split
+            yield name, windows.cells(left)
 
 
 def inside(chunk: Chunk, promise: str) -> Array:
-    """The rounds in which all that a promise assumes holds."""
-    result = np.ones(len(chunk.rounds), bool)
-    for _, rounds in excuses(chunk, promise):
-        result &= ~rounds
+    """The cells in which all that a promise assumes holds."""
+    result = np.ones((len(chunk.rounds), 1), bool)
+    for _, left in excuses(chunk, promise):
+        result = result & ~left
     return result
 
 
@@ -58,11 +66,11 @@ class Coverage:
         recorded = 1 - chunk.setting.timeline.away[chunk.stretch].mean(axis=1)
         size = chunk.setting.graph.size
         for promise in PROMISES:
-            judged = inside(chunk, promise) * further.get(promise, recorded)
+            judged = inside(chunk, promise).mean(axis=1) * further.get(promise, recorded)
             total = self.judged[promise] + float(judged[chunk.new].sum())
             self.judged[promise] = round(total * size) / size  # so that no rounding error adds up
-        for name, rounds in chunk.outside.items():
-            for first, stop in windows.spans(rounds[chunk.new]):
+        for name, left in chunk.outside.items():
+            for first, stop in windows.spans(windows.cells(left)[chunk.new].max(axis=1)):
                 self._leave(chunk, name, chunk.start + first, chunk.start + stop)
 
     def _leave(self, chunk: Chunk, name: str, start: int, until: int) -> None:

@@ -1,211 +1,71 @@
-"""Why no controller could have kept the grid inside its limits: the five causes of promise 7.
+"""Why no controller could have kept the grid inside its limits: the five causes of promise 7."""
 
-Each mask has a row for each of the rounds that were asked about.
-"""
-
-from collections.abc import Callable
-from typing import NamedTuple, get_args
+from typing import Literal, get_args
 
 import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
+from gridsieve.judge.load_flow import FULL, SectionFlow, flows
+from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Cause
-from gridsieve.system.caching import cached_property
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
-_FULL = 0.95  # of the limit on shares
 _STEP = 0.05  # of the smallest rating
 _STEP_ROUNDS = 3
-_FLOW_PASSES = 6
-_BISECTIONS = 20
-_DROOP_PASSES = 60
-_ON_LINE = 1e-4  # of a share
-_ROUNDING = 1e-6
 
 
-class LoadFlow(NamedTuple):
-    """A steady state at nominal mean voltage and the lines' stated resistance, by round."""
-
-    voltage: Array  # by bus
-    share: Array  # by converter, had it been among those that share
-    demand_kw: Array  # the current that those must give together, at nominal voltage
-
-
-class Causes:
-    def __init__(self, chunk: Chunk, rows: Array) -> None:
-        self._chunk, self._rows = chunk, rows
-        self._grid = chunk.setting.grid
-        self._limits = chunk.setting.case.settings.limits
-        self._conditions = chunk.loads.conditions
-        self._share = chunk.share[rows]
-        self._floor = self._conditions.min_share[rows]
-        self._ceiling = self._conditions.max_share[rows]
-        timeline = chunk.setting.timeline
-        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
-        able = chunk.healthy & chunk.running & chunk.syncs.can_commit
-        able &= self._grid.is_converter
-        self.free = (able & (beside | (chunk.status == OK)))[rows]
-        self._free_kw = self.free * self._grid.rating_kw
-
-    def of_shares(self) -> Array:
-        """For each share: the first cause that applies, as an index, or -1."""
-        return self._first(self._share > 0, self._held(self._share < 0), False)
-
-    def of_voltages(self) -> Array:
-        """The same for each bus's voltage."""
-        chunk, rows = self._chunk, self._rows
-        own = self._held(chunk.voltage[rows] < 1)
-        helpless = np.asarray(own.all(axis=1))
-        if helpless.any():  # a collapse of the controllers' making also leaves all at their limits
-            flow = self._others_on_droop
-            helpless &= ~self.free.any(axis=1) | self._lacks(flow) | self._exceeds(flow)
-        held = np.repeat(helpless[:, None], len(self._grid.names), axis=1)
-        held[:, : self.free.shape[1]] |= own
-        apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
-        spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
-        unseen = apart[:, None] & (spare @ self._grid.beside.T == 0)
-        return self._first(chunk.bus_voltage[rows] < 1, held, unseen)
-
-    @cached_property
-    def overload(self) -> Array:
-        return np.asarray(np.logical_or(*self._overloads))
-
-    @cached_property
-    def _overloads(self) -> tuple[Array, Array]:
-        """Where the free converters have too much to give, and where too much to take."""
-        return self._in_both_flows(self._lacks), self._in_both_flows(self._exceeds)
-
-    def _lacks(self, flow: LoadFlow) -> Array:
-        most = np.minimum(self._ceiling, _FULL * self._limits.share) * self._free_kw
-        return np.asarray(flow.demand_kw >= most.sum(axis=1) - _ROUNDING)
-
-    def _exceeds(self, flow: LoadFlow) -> Array:
-        least = np.maximum(self._floor, -_FULL * self._limits.share) * self._free_kw
-        return np.asarray(flow.demand_kw <= least.sum(axis=1) + _ROUNDING)
-
-    @cached_property
-    def weak_lines(self) -> Array:
-        limits, is_bus = self._limits.voltage, self._grid.is_bus
-        return self._in_both_flows(
-            lambda flow: np.asarray((near_a_limit(flow.voltage, limits) & is_bus).any(axis=1))
-        )
-
-    def _in_both_flows(self, shows: Callable[[LoadFlow], Array]) -> Array:
-        """A cause must show in both, or the free converters could make one by dragging the grid."""
-        result: Array = self.free.any(axis=1) & shows(self._others_in_place)
-        return result & shows(self._others_on_droop) if result.any() else result
-
-    @cached_property
-    def _others_in_place(self) -> LoadFlow:
-        """The loads draw more or less than they did, and each converter takes its part of that."""
-        chunk, rows, share = self._chunk, self._rows, self._share
-        recorded = self.shared_equally(self.free, share)
-        more_kw = recorded.demand_kw - (share * self._free_kw).sum(axis=1)
-        gives = self.free | ~(chunk.at_floor | chunk.at_ceiling)[rows]
-        part = more_kw / (gives * self._grid.rating_kw).sum(axis=1).clip(_ROUNDING)
-        moved = (share + gives * part[:, None]).clip(self._floor, self._ceiling)
-        return self.shared_equally(self.free, moved) if (gives & ~self.free).any() else recorded
-
-    @cached_property
-    def _others_on_droop(self) -> LoadFlow:
-        """Each of the others at the share that its droop line asks for at its bus in this flow.
-
-        Their own currents move their buses, so the shares are found by the secant method
-        (Barzilai and Borwein's steps), within their limits.
-        """
-        chunk, rows = self._chunk, self._rows
-        droop, voltage = self._grid.sheet.droop, chunk.voltage[rows]
-        limited = (chunk.at_floor | chunk.at_ceiling)[rows]
-        setpoint = np.where(limited, chunk.followed[rows], voltage + droop * self._share)
-        others = self._grid.is_converter & ~self.free
-
-        def wanting(flow: LoadFlow, share: Array) -> Array:
-            return np.where(others, (setpoint - flow.voltage[:, : len(share.T)]) / droop - share, 0)
-
-        share, gain = self._share, np.full((len(rows), 1), 0.1)
-        flow = self.shared_equally(self.free, share)
-        want = wanting(flow, share)
-        for _ in range(_DROOP_PASSES):
-            left = (share + want).clip(self._floor, self._ceiling) - share
-            moving = others & (others & (np.abs(left) > _ON_LINE)).any(axis=1, keepdims=True)
-            if not moving.any():
-                break
-            step = moving * ((share + gain * want).clip(self._floor, self._ceiling) - share)
-            share = share + step
-            flow = self.shared_equally(self.free, share)
-            before, want = want, wanting(flow, share)
-            size, eased = ((step * by).sum(axis=1, keepdims=True) for by in (step, before - want))
-            gain = np.divide(size, eased, out=gain, where=eased > 0)
-        return flow
-
-    def shared_equally(self, sharing: Array, others: Array) -> LoadFlow:
-        """The scenario's loads, if these converters share what the others' shares leave them."""
-        now, rows, size = self._conditions, self._rows, self.free.shape[1]
-        power, current, resistance = (kw[rows] for kw in now[:3])
-        closed = now.line_closed[rows]
-        changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
-        others_kw = np.where(sharing, 0, others) * self._grid.rating_kw
-        sharing_kw, shares = sharing * self._grid.rating_kw, np.zeros(sharing.shape)
-        voltage, demand_kw = np.ones(power.shape), np.zeros(len(rows))
-        converters = self._grid.is_converter.sum()
-        for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
-            impedance = self._grid.impedance(closed[part[0]])
-            for _ in range(_FLOW_PASSES):
-                at = voltage[part].clip(LOWEST_VOLTAGE)
-                flow = -(power[part] / at + current[part] + resistance[part] * at)
-                flow[:, :size] += others_kw[part]
-                demand_kw[part] = -flow.sum(axis=1)
-                shares[part] = self._equal_shares(demand_kw[part], sharing_kw[part], part)
-                flow[:, :size] += sharing_kw[part] * shares[part]
-                drops = flow @ impedance
-                voltage[part] = drops + 1 - drops[:, :converters].mean(axis=1, keepdims=True)
-        return LoadFlow(voltage, shares, demand_kw)
-
-    def _equal_shares(self, demand_kw: Array, rating: Array, part: Array) -> Array:
-        """One share for all that meets the demand, as far as each converter's limits allow."""
-        floor, ceiling = self._floor[part], self._ceiling[part]
-        level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
-        limited = (((level < floor) | (level > ceiling)) & (rating > 0)).any(axis=1, keepdims=True)
-        if limited.any():
-            low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
-            for _ in range(_BISECTIONS):
-                trial = (low + high) / 2
-                short = ((trial.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
-                low, high = np.where(short, trial, low), np.where(short, high, trial)
-            level = np.where(limited, trial, level)
-        return level.clip(floor, ceiling)
-
-    @cached_property
-    def _step(self) -> Array:
-        chunk = self._chunk
-        jolts = [
-            at
-            for hit in chunk.setting.case.hits
-            if hit.event.do in ("trip", "line") or hit.event.traits.drives
-            for at in (hit.start, hit.until)
-        ]
-        jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
-        result: Array = (jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP))[self._rows]
-        return result
-
-    def _held(self, should_give_more: Array) -> Array:
-        at_ceiling, at_floor = self._chunk.at_ceiling[self._rows], self._chunk.at_floor[self._rows]
-        result: Array = ~self.free | np.where(should_give_more, at_ceiling, at_floor)
-        return result
-
-    def _first(self, is_short: Array, held: Array, unseen: Array | bool) -> Array:
-        """An overload needs a converter that can move, and explains nothing the other way."""
-        lack, surplus = (rounds[:, None] for rounds in self._overloads)
-        can_move = (self.free & (self._floor < self._ceiling)).any(axis=1, keepdims=True)
+def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array:
+    """For each new cell that is ``out``: the first cause that applies, as an index, or -1."""
+    step = _step(chunk)[:, None]
+    found = np.where(step, CAUSES.index("step"), np.full(out.shape[1], -1))
+    for flow in flows(chunk, np.flatnonzero(out.any(axis=1)) + chunk.new.start):
+        rows = flow.rows
+        is_short, held, unseen = (_of_shares if what == "share" else _of_voltages)(chunk, flow)
+        # An overload needs a converter that can move, and explains nothing the other way.
+        lack, surplus = (rounds[:, None] for rounds in flow.overloads)
+        now = chunk.loads.conditions
+        can_move = (flow.free & (now.min_share < now.max_share)[rows]).any(axis=1, keepdims=True)
         overload = np.where(is_short, lack, surplus) & can_move
-        masks = overload, held, unseen, self.weak_lines[:, None], self._step[:, None]
-        return np.select(np.broadcast_arrays(*masks), range(len(CAUSES)), -1)
+        masks = np.broadcast_arrays(overload, held, unseen, flow.weak_lines[:, None], step[rows])
+        own = np.select(masks, range(len(CAUSES)), -1)
+        found[rows] = np.where(flow.buses[:, : out.shape[1]], own, found[rows])
+    return found[chunk.new]
 
 
-def near_a_limit(voltage: Array, limits: tuple[float, float]) -> Array:
-    """Where a voltage is within 0.01 of a limit, or beyond."""
-    result: Array = (voltage <= limits[0] + NEAR_LIMIT) | (voltage >= limits[1] - NEAR_LIMIT)
+def _of_shares(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:
+    share = chunk.share[flow.rows]
+    return share > 0, _held(chunk, flow, share < 0), np.zeros(share.shape, bool)
+
+
+def _of_voltages(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:
+    rows, grid = flow.rows, chunk.setting.grid
+    own = _held(chunk, flow, chunk.voltage[rows] < 1)
+    helpless = np.asarray(own.all(axis=1))
+    if helpless.any():  # a collapse of the controllers' making also leaves all at their limits
+        helpless &= ~flow.free.any(axis=1) | flow.strained
+    held = np.repeat(helpless[:, None], len(grid.names), axis=1)
+    held[:, : own.shape[1]] |= own
+    apart = (flow.free & chunk.minor[rows]).any(axis=1)
+    spare = flow.free & (
+        np.abs(chunk.share[rows]) < FULL * chunk.setting.case.settings.limits.share
+    )
+    return chunk.bus_voltage[rows] < 1, held, apart[:, None] & (spare @ grid.beside.T == 0)
+
+
+def _held(chunk: Chunk, flow: SectionFlow, should_give_more: Array) -> Array:
+    at_ceiling, at_floor = chunk.at_ceiling[flow.rows], chunk.at_floor[flow.rows]
+    result: Array = ~flow.free | np.where(should_give_more, at_ceiling, at_floor)
+    return result
+
+
+def _step(chunk: Chunk) -> Array:
+    jolts = [
+        at
+        for hit in chunk.setting.case.hits
+        if hit.event.do in ("trip", "line") or hit.event.traits.drives
+        for at in (hit.start, hit.until)
+    ]
+    jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
+    result: Array = jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP)
     return result

@@ -32,36 +32,21 @@ class EnergyMeter:
         kw_per_share = chunk.voltage[new, :count] * self._grid.rating_kw[:count]
         power_kw = chunk.share[new, :count] * kw_per_share
         found = {"rounds": known, "given": power_kw.clip(0), "taken": (-power_kw).clip(0)}
-        if (unserved_kw := self._unserved_kw(chunk)) is not None:
-            found["unserved"] = unserved_kw
+        if (lacking_kw := unserved_kw(chunk)) is not None:
+            found["unserved"] = lacking_kw
         if (off := self._off_share(chunk)).any():
             found |= {"off_rounds": off != 0, "off": off * kw_per_share}
         for name, values in found.items():
-            parts = np.where(known & (np.abs(values) <= _MOST_KW), values, 0.0) * _PARTS
-            more = parts.astype(np.int64).sum(axis=0).tolist()
+            more = in_parts(values, known).sum(axis=0).tolist()
             self._sums[name] = list(map(add, more, self._sums.get(name, [0] * len(more))))
         if chunk.equipment and known.any():
             soc = chunk.equipment["soc"][new, :count][known[:, 0]]
             self._soc, self._least_soc = soc[-1], np.fmin(self._least_soc, soc.min(axis=0))
 
-    def _unserved_kw(self, chunk: Chunk) -> Array | None:
-        """What loads lack of their nominal power, while shed or under the voltage's limit."""
-        voltage = chunk.bus_voltage[chunk.new]
-        if chunk.equipment:
-            voltage = np.where(chunk.equipment["shed"][chunk.new] > 0, 0.0, voltage)
-        low = voltage < self._setting.case.settings.limits.voltage[0]
-        if not low.any():
-            return None
-        at = np.where(low, voltage, 1.0).clip(0)
-        power, current, resistance = (kw[chunk.new].clip(0) for kw in chunk.stated[:3])
-        kept = np.minimum(at / LOWEST_VOLTAGE, 1)  # below that, all loads are resistors
-        lacking = power * (1 - kept * kept) + current * (1 - at * kept) + resistance * (1 - at * at)
-        return np.asarray(lacking)
-
     def _off_share(self, chunk: Chunk) -> Array:
         """By new round: how far each converter has lastingly been from the others, or 0.
 
-        The common share is the median of the healthy converters that are at no limit.
+        The common share is the median of its section's healthy converters that are at no limit.
         """
         count, sheet, now = self._count, self._grid.sheet, chunk.loads.conditions
         share = chunk.true_share
@@ -70,9 +55,13 @@ class EnergyMeter:
         if not (np.fmax.reduce(spread) - np.fmin.reduce(spread) > OFF_SHARE).any():
             return np.zeros((spread.shape[1], count))
         sharing = (free & chunk.healthy)[:, :count]
-        ranked, many = np.sort(np.where(sharing, share[:, :count], np.nan)), sharing.sum(axis=1)
-        middle = np.column_stack([(many - 1) // 2, many // 2])
-        gap = share - np.take_along_axis(ranked, middle, axis=1).mean(axis=1, keepdims=True)
+        gap = np.full(share.shape, np.nan)
+        for inside in map(chunk.sections.of_nodes, chunk.sections.each()):
+            own = sharing & inside[:, :count]
+            ranked, many = np.sort(np.where(own, share[:, :count], np.nan)), own.sum(axis=1)
+            middle = np.column_stack([(many - 1) // 2, many // 2])
+            common = np.take_along_axis(ranked, middle, axis=1).mean(axis=1, keepdims=True)
+            np.subtract(share, common, out=gap, where=inside)
         unsure = sheet.current_error + sheet.current_step / 2
         off = free & (np.abs(gap) > OFF_SHARE + unsure + unsure.max())
         lasting = chunk.streak("off the common share", off) > OFF_ROUNDS
@@ -84,7 +73,7 @@ class EnergyMeter:
 
         def summed(name: str, width: int = count) -> list[float]:
             parts = np.broadcast_to(np.array(self._sums.get(name, 0), object), width)
-            return [float(f"{one * hours / _PARTS:.7g}") for one in parts]
+            return [in_kwh(one, hours) for one in parts]
 
         socs = [
             [None if np.isnan(soc) else round(soc, 6) for soc in own.tolist()]
@@ -97,6 +86,29 @@ class EnergyMeter:
             converters=dict(zip(self._grid.names, rows, strict=False)),
             unserved_kwh={bus: kwh for bus, kwh in unserved if kwh},
         )
+
+
+def in_parts(kw: Array, known: Array) -> Array:
+    return (np.where(known & (np.abs(kw) <= _MOST_KW), kw, 0.0) * _PARTS).astype(np.int64)
+
+
+def in_kwh(parts: int, round_hours: float) -> float:
+    return float(f"{parts * round_hours / _PARTS:.7g}")
+
+
+def unserved_kw(chunk: Chunk) -> Array | None:
+    """What loads lack of their nominal power, while shed or under the voltage's limit."""
+    voltage = chunk.bus_voltage[chunk.new]
+    if chunk.equipment:
+        voltage = np.where(chunk.equipment["shed"][chunk.new] > 0, 0.0, voltage)
+    low = voltage < chunk.setting.case.settings.limits.voltage[0]
+    if not low.any():
+        return None
+    at = np.where(low, voltage, 1.0).clip(0)
+    power, current, resistance = (kw[chunk.new].clip(0) for kw in chunk.stated[:3])
+    kept = np.minimum(at / LOWEST_VOLTAGE, 1)  # below that, all loads are resistors
+    lacking = power * (1 - kept * kept) + current * (1 - at * kept) + resistance * (1 - at * at)
+    return np.asarray(lacking)
 
 
 def added(one: Energy, other: Energy) -> tuple[dict[str, float], float]:

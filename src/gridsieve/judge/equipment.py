@@ -4,6 +4,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.grid import StatedGrid
+from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import NEAR_LIMIT, PHYSICS, QUIET, Array
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Island
@@ -25,24 +26,28 @@ def columns(grid: StatedGrid, island: Island) -> Array:
     return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
 
 
-def reclosing_sag(grid: StatedGrid, stated: Conditions, shed: Array, at_ceiling: Array) -> Array:
-    """By round: how far the droop lets the mean voltage fall for loads that lately came back."""
+def reclosing_sag(
+    grid: StatedGrid, sections: Sections, stated: Conditions, shed: Array, at_ceiling: Array
+) -> Array:
+    """How far the droop lets each section's mean voltage fall for loads that lately came back."""
     back = windows.lately(windows.previous(shed, False) & ~shed, PHYSICS) & ~shed
-    stiffness_kw = ~at_ceiling @ (grid.rating_kw / grid.sheet.droop)
-    load_kw = (stated.load_kw * back).sum(axis=1)
+    stiffness_kw = sections.reduce(np.add, ~at_ceiling * (grid.rating_kw / grid.sheet.droop), 0.0)
+    load_kw = sections.reduce(np.add, stated.load_kw * back, 0.0)
     sag: Array = np.divide(load_kw, stiffness_kw, out=np.sign(load_kw), where=stiffness_kw > 0)
     return sag
 
 
-def must_shed(grid: StatedGrid, voltage: Array, able: Array, inrush: Array) -> Array:
+def must_shed(
+    grid: StatedGrid, sections: Sections, voltage: Array, able: Array, inrush: Array
+) -> Array:
     """The rounds in which a relay sees a sag that is not of the controllers' making.
 
     If they are ``able`` to hold the mean voltage, that is one which would be left even then.
     They cannot prevent the part of the mean's sag that is a reclosing's ``inrush``.
     """
-    sag = 1 - voltage[:, : grid.is_converter.sum()].mean(axis=1)
-    at_best = voltage + (able * (sag - np.minimum(sag, inrush).clip(0)))[:, None]
-    return np.asarray((at_best < grid.shed_below + NEAR_LIMIT).any(axis=1))
+    sag = 1 - sections.mean(voltage[:, : len(grid.is_converter)], grid.is_converter)
+    at_best = voltage + np.where(able, sag - np.minimum(sag, inrush).clip(0), 0)
+    return np.asarray(((at_best < grid.shed_below + NEAR_LIMIT) & ~sections.dead).any(axis=1))
 
 
 def forced_moves(values: Array, disturbed: Array) -> Array:

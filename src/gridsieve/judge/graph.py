@@ -61,13 +61,9 @@ class Graph:
         keys: dict[bytes, int] = {}  # many stretches are alike
         kind = np.array([keys.setdefault(row.tobytes(), len(keys)) for row in usable], np.intp)
         distinct = np.frombuffer(b"".join(keys), bool).reshape(len(keys), self.edges)
-        row, edge = distinct.nonzero()
-        here, there = (row * self.size + ends[edge] for ends in (self.observer, self.subject))
-        labels = np.arange(len(keys) * self.size)
-        while len(apart := np.flatnonzero(labels[there] < labels[here])):
-            np.minimum.at(labels, here[apart], labels[there[apart]])
-            labels = labels[labels]
-        result: Array = (labels % self.size).astype(np.int16).reshape(-1, self.size)[kind]
+        result: Array = components(np.array([self.observer, self.subject]), distinct, self.size)[
+            kind
+        ]
         return result
 
     def nearest(self, node: int, among: Array) -> int:
@@ -78,6 +74,19 @@ class Graph:
                 return int((reached & among).argmax())
             reached[self.subject[reached[self.observer]]] = True
         return int(among.argmax())
+
+
+def components(ends: Array, usable: Array, size: int) -> Array:
+    """By row of ``usable`` and vertex: the lowest one that the usable edges join it to."""
+    row, edge = usable.nonzero()
+    here, there = (row * size + end[edge] for end in ends)
+    labels = np.arange(len(usable) * size)
+    while len(apart := np.flatnonzero(labels[there] != labels[here])):
+        lower = np.minimum(labels[here[apart]], labels[there[apart]])
+        for end in (here, there):
+            np.minimum.at(labels, end[apart], lower)
+        labels = labels[labels]
+    return (labels % size).astype(np.int16).reshape(-1, size)
 
 
 def together(pieces: Array, members: Array | None = None) -> Array:

@@ -9,7 +9,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from gridsieve.judge import assumptions
+from gridsieve.judge import assumptions, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.steering import SLOW_WAY
@@ -113,16 +113,16 @@ class Scorecard:
         self, chunk: Chunk, clause: str, bad: Array, describe: Describe, exceptions: Exceptions = ()
     ) -> Array:
         """Book each true cell of the chunk's new rounds, and return those that have no excuse."""
-        bad = bad & _cells(chunk.rounds >= chunk.start)
+        bad = bad & windows.cells(chunk.rounds >= chunk.start)
         if not bad.any():
             return bad
         for excuse, mask in chain(assumptions.excuses(chunk, self._promise), exceptions):
-            self._book(chunk, clause, bad & _cells(mask), describe, excuse)
-            bad = bad & ~_cells(mask)
+            self._book(chunk, clause, bad & windows.cells(mask), describe, excuse)
+            bad = bad & ~windows.cells(mask)
             if not bad.any():
                 return bad
         chunk.broke[self._promise] |= bad.any(axis=1)
-        attacked = _cells(chunk.rounds >= self._setting.first_attack)
+        attacked = windows.cells(chunk.rounds >= self._setting.first_attack)
         for cells in (bad & ~attacked, bad & attacked):
             self._book(chunk, clause, cells, describe, "")
         return bad
@@ -138,24 +138,21 @@ class Scorecard:
     ) -> bool:
         """Hold values to a limit with its unit, and say whether the promise bound any of them.
 
-        The limit may be by round. A cell that the clause does not apply to is negative or NaN.
+        The limit may be by round or cell. A cell that is not to be judged is negative or NaN.
         """
         if not values.size:
             return False
-        limits = np.broadcast_to(limit[0], chunk.rounds.shape)
-        worst = np.fmax.reduce(values, axis=1)
-        if (worst > limits + _ROUNDING)[chunk.new].any():
-            over = values > _cells(limits) + _ROUNDING
+        limits = windows.cells(np.atleast_1d(limit[0]))
+        if (over := values > limits + _ROUNDING)[chunk.new].any():
             broken = self.sweep(chunk, clause, over, describe, exceptions)
             values = np.where(over & ~broken, -1, values)
-            worst = np.fmax.reduce(values, axis=1)
-        bound = assumptions.inside(chunk, self._promise) & (chunk.rounds >= chunk.start)
-        bound &= worst >= 0
+        bound = assumptions.inside(chunk, self._promise) & (values >= 0)
+        bound[: chunk.new.start] = False
         if not bound.any():
             return False
-        row = int(np.where(bound, worst / limits, -1).argmax())
-        node = describe(row, int(np.nanargmax(values[row])))[0]
-        self.measure(clause, worst[row], limits[row], limit[1], node, chunk.first + row)
+        row, column = divmod(int(np.where(bound, values / limits, -1).argmax()), bound.shape[1])
+        worst, most = (np.broadcast_to(one, bound.shape)[row, column] for one in (values, limits))
+        self.measure(clause, worst, most, limit[1], describe(row, column)[0], chunk.first + row)
         return True
 
     @contextmanager
@@ -201,11 +198,6 @@ class Scorecard:
 
     def _attacked(self, round: int) -> bool:
         return bool(round >= self._setting.first_attack)
-
-
-def _cells(mask: Array) -> Array:
-    """An array by round or by cell, in a shape that fits rounds by columns."""
-    return mask.reshape(len(mask), -1)
 
 
 def finite(value: float) -> float:

@@ -97,8 +97,8 @@ class Setting:
         """By stretch: the healthy nodes that can reach as many compromised ones as healthy ones."""
         healthy = healthy[stretches]
         found = np.zeros_like(healthy)
-        for usable in () if healthy.all() else (self.timeline.connects, self.timeline.in_reach):
-            pieces = self.graph.pieces(usable[stretches])
+        for paths in () if healthy.all() else self.timeline.paths:
+            pieces = paths[stretches]
             found |= 2 * together(pieces, healthy) <= together(pieces)
         result: Array = (found & healthy) | ~healthy.any(axis=1, keepdims=True)
         return result

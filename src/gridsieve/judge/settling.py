@@ -57,14 +57,17 @@ class Stopwatch(Progressing):
         np.minimum(ends, self._jolts, out=ends)
         reached = np.minimum(ends, chunk.stop)
         timeline = self._setting.timeline
-        due = (timeline.healthy & timeline.running)[chunk.stretch]
+        sections = chunk.sections
+        due = (timeline.healthy & timeline.running)[chunk.stretch] & ~sections.of_nodes(
+            sections.dead
+        )
         estimating = ~(due & np.isnan(chunk.est_voltage + chunk.est_share)).any(axis=1)
         disagree = np.zeros_like(wrong)
         for estimates in (
             np.where(due, one, np.nan) for one in (chunk.est_voltage, chunk.est_share)
         ):
-            spread = np.fmax.reduce(estimates, axis=1) - np.fmin.reduce(estimates, axis=1)
-            disagree |= spread > self._estimate_limit
+            low, high = (sections.reduce(end, estimates, np.nan) for end in (np.fmin, np.fmax))
+            disagree |= (high - low > self._estimate_limit).any(axis=1)
         all_run = self._all_run[chunk.stretch]
         compared = self._comparable[chunk.stretch] & estimating, all_run
         lasts = *self._last_bad, *self._last_compared

@@ -67,8 +67,6 @@ class Timeline(Stretches):
         self.piece = graph.pieces(self.bonds)
         self.piece_size = together(self.piece)
         self.minor = 2 * self.piece_size <= graph.size
-        healthy = self.healthy.sum(axis=1)
-        self.whole = self.running.all(axis=1) & (self.piece_size.max(axis=1) == healthy)
         # What ends the quiet. A spike of up to 10 rounds does only if it splits a piece.
         self.marks = faults.marks
         if spiked.any():
@@ -120,11 +118,9 @@ class Timeline(Stretches):
         return calm
 
     @cached_property
-    def outvoted(self) -> Array:
-        """The nodes of each minor piece that at least as many hijacked nodes have a path to."""
-        liars = together(self._graph.pieces(self.connects), ~self.honest)
-        result: Array = self.minor & (liars >= self.piece_size)
-        return result
+    def paths(self) -> tuple[Array, Array]:
+        """The pieces of all nodes, healthy or not: over links that connect, and those in reach."""
+        return self._graph.pieces(self.connects), self._graph.pieces(self.in_reach)
 
     def disk(self, node: int) -> Disk:
         if node not in self._disk_of:

@@ -158,6 +158,22 @@ class Energy(Struct, kw_only=True):
     unserved_kwh: dict[str, float]  # by bus, where there was any
 
 
+class Section(Struct):
+    """Buses that closed lines join."""
+
+    buses: list[str]  # by full name
+    dead: bool  # the scenario leaves it no source
+    unserved_kwh: float = 0.0
+
+
+class Split(Struct):
+    """A span of rounds in which open lines divided an island into the same sections."""
+
+    round: int
+    until: int
+    sections: list[Section]
+
+
 class Liar(Struct, kw_only=True):
     """One node of one hijack event that sent a false value, or drove its converter."""
 
@@ -262,6 +278,7 @@ class IslandVerdict(Struct, kw_only=True):
     false_alarms: int = 0
     policy: str = ""
     energy: Energy | None = None
+    splits: list[Split] = []
 
 
 class Expectation(Struct):
@@ -329,6 +346,12 @@ class Verdict(Struct, kw_only=True):
     @property
     def incident_count(self) -> int:
         return len(self.incidents) + self.unlisted_incidents
+
+    def dead_sections(self) -> list[tuple[Split, Section]]:
+        """Those with the most energy not served come first."""
+        splits = (split for island in self.islands for split in island.splits)
+        found = [(split, one) for split in splits for one in split.sections if one.dead]
+        return sorted(found, key=lambda pair: -pair[1].unserved_kwh)
 
     def breaks(self) -> Iterator[tuple[str, str, Violation | None]]:
         """Each island and promise that broke, with its first violation if that is listed."""

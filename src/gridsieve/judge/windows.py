@@ -85,3 +85,8 @@ def last_known(values: Array) -> Array:
 
 def _rows(like: Array) -> Array:
     return np.arange(len(like), dtype=np.int32).reshape(-1, *[1] * (like.ndim - 1))
+
+
+def cells(values: Array) -> Array:
+    """An array by round or by cell, in a shape that fits rounds by columns."""
+    return values.reshape(len(values), -1)

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from gridsieve.judge import words
 from gridsieve.judge.verdict import ConverterEnergy, Incident, IslandVerdict, Liar, Margin, Verdict
 from gridsieve.tools.grammar import counted
 
@@ -92,7 +93,21 @@ def left_out(verdict: Verdict) -> str:
     return ", and ".join(parts)
 
 
+def blackout(verdict: Verdict) -> str:
+    """What a headline must add if a section was dead, since no promise covers that."""
+    if not (dead := verdict.dead_sections()):
+        return ""
+    sections = list(dict.fromkeys(words.section(one) for _, one in dead))
+    others = f" ({counted(len(sections) - 1, 'other section')} too)" if sections[1:] else ""
+    unserved = words.kwh(sum(one.unserved_kwh for _, one in dead))
+    return f". Dead: {sections[0]}{others}, with {unserved} not served"
+
+
 def headline(verdict: Verdict) -> str:
+    return _outcome(verdict) + blackout(verdict)
+
+
+def _outcome(verdict: Verdict) -> str:
     broken = [name for name, status in verdict.promises.items() if status == "broken"]
     held = list(verdict.promises.values()).count("held")
     if broken:

@@ -1,13 +1,13 @@
 """Promise 2: in a quiet island connected healthy nodes agree, and the grid is right."""
 
+from collections.abc import Iterator
 from itertools import chain
 
 import numpy as np
 
 from gridsieve.judge import assumptions, readings, windows
-from gridsieve.judge.causes import Causes, near_a_limit
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.graph import together
+from gridsieve.judge.load_flow import SectionFlow, flows, near_a_limit
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.scorecard import Describe, Exceptions, finite
 from gridsieve.judge.setting import Setting
@@ -18,6 +18,7 @@ from gridsieve.judge.terms import (
     FAULTY,
     NEAR_LIMIT,
     OK,
+    PHYSICS,
     QUIET,
     STATUS_NAMES,
     SUSPECT,
@@ -29,18 +30,20 @@ ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
 _PER_UNWITNESSED = 0.1  # of the mean voltage, for the fraction of converters that nobody can check
+_DARK = 0.001  # of a voltage. A dead bus can keep more, if no load drains it.
 _NEAR_FULL = 0.03  # of a share
 
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
-    """How far each estimate is above the lowest among the healthy nodes connected to its own."""
-    timeline, above = chunk.setting.timeline, np.full(estimates.shape, np.nan)
-    stretches = slice(chunk.stretch[0], chunk.stretch[-1] + 1)
+    """How far each estimate is above the lowest among the nodes of its piece and section."""
+    sections, above = chunk.sections, np.full(estimates.shape, np.nan)
+    timeline, stretches = chunk.setting.timeline, slice(chunk.stretch[0], chunk.stretch[-1] + 1)
     pieces = np.where(timeline.piece_size[stretches] > 1, timeline.piece[stretches], -1)
     for label in set(pieces[pieces >= 0].tolist()):
         members = (pieces == label)[chunk.stretch - stretches.start]
-        lowest = np.fmin.reduce(np.where(members, estimates, np.nan), axis=1)
-        np.subtract(estimates, lowest[:, None], out=above, where=members)
+        members &= ~sections.of_nodes(sections.dead)
+        lowest = sections.reduce(np.fmin, np.where(members, estimates, np.nan), np.nan)
+        np.subtract(estimates, sections.of_nodes(lowest), out=above, where=members)
     return above
 
 
@@ -96,8 +99,8 @@ class Agreement(Check):
         above = above_lowest(chunk, estimates)
 
         def describe(row: int, node: int) -> tuple[str, str]:
-            piece = self.timeline.piece[chunk.stretch[row]]
-            lowest = np.nanargmin(np.where(piece == piece[node], estimates[row], np.nan))
+            mates = (chunk.piece[row] == chunk.piece[row, node]) & chunk.sections.beside(row, node)
+            lowest = np.nanargmin(np.where(mates, estimates[row], np.nan))
             return self.names[node], (
                 f"its {what} estimate {estimates[row, node]:.5f} is {above[row, node]:.5f}"
                 f" above that of {self.names[lowest]}"
@@ -108,79 +111,86 @@ class Agreement(Check):
         self._gauge(chunk, "estimates", clause, above, ESTIMATE_LIMIT, describe, exceptions)
 
     def _cannot_follow(self, chunk: Chunk) -> Exceptions:
-        limits, timeline = self.setting.case.settings.limits, self.timeline
-        yield "outvoted", timeline.outvoted[chunk.stretch]
-        pressed = near_a_limit(chunk.bus_voltage, limits.voltage) @ self.setting.grid.beside > 0
+        limits, sections = self.setting.case.settings.limits, chunk.sections
+        liars = sections.together(self.timeline.paths[0][chunk.stretch], ~chunk.honest)
+        yield "outvoted", chunk.minor & (liars >= sections.together(chunk.piece))
+        near = near_a_limit(chunk.bus_voltage, limits.voltage) & ~sections.dead
+        pressed = near @ self.setting.grid.beside > 0
         pressed |= (np.abs(chunk.share) >= limits.share - _NEAR_FULL) & chunk.quiet[:, None]
         stuck = windows.lately(pressed, QUIET)
-        stuck &= 2 * together(timeline.piece[chunk.stretch], ~stuck) <= self.graph.size
+        stuck &= 2 * sections.together(chunk.piece, ~stuck) <= sections.node_count
         rest = above_lowest(chunk, np.where(stuck, np.nan, chunk.est_share))
-        yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
+        yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT))
 
     def _mean_voltage(self, chunk: Chunk) -> Array:
         """Like the next, it returns the rounds past the limit, judged or not."""
-        is_converter = self.setting.grid.is_converter
-        mean = chunk.true_voltage[:, : is_converter.sum()].mean(axis=1)
-        off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), self._mean_limit)
+        grid, sections = self.setting.grid, chunk.sections
+        mean = sections.once(
+            sections.mean(sections.of_nodes(chunk.true_voltage), grid.is_converter)
+        )
+        off, limit = np.abs(mean - 1), np.full(mean.shape, self._mean_limit)
         if not chunk.healthy.all():
-            closed = chunk.loads.conditions.line_closed
-            limit += _PER_UNWITNESSED * self.setting.grid.unwitnessed(chunk.healthy, closed)
+            hidden = grid.unwitnessed(chunk.healthy, chunk.loads.conditions.line_closed)
+            limit += _PER_UNWITNESSED * sections.of_nodes(sections.mean(hidden, grid.is_converter))
 
-        def describe(row: int, _: int) -> tuple[str, str]:
-            return "", f"the converter buses' mean voltage is {mean[row]:.4f}"
+        def describe(row: int, first: int) -> tuple[str, str]:
+            where = f" in the section of {self.names[first]}" if sections.split[row] else ""
+            return "", f"the converter buses' mean voltage{where} is {mean[row, first]:.4f}"
 
         def exceptions() -> Exceptions:
-            yield from self._beyond_help(chunk, judged[:, 0] > limit)
+            yield from _beyond_help(chunk, judged > limit)
             # Promises 3 and 5 forbid a node to move without a neighbor, or without its disk.
-            able = chunk.healthy & chunk.syncs.can_commit & is_converter
+            able = chunk.healthy & chunk.syncs.can_commit & grid.is_converter
             able &= self.timeline.piece_size[chunk.stretch] > 1
-            yield "must_hold", np.asarray(~able.any(axis=1))
+            yield "must_hold", ~sections.of_nodes(sections.reduce(np.logical_or, able, False))
 
-        judged = np.where(self.timeline.whole[chunk.stretch, None], off, np.nan)
+        judged = np.where(sections.of_nodes(chunk.whole), off, np.nan)
         self._gauge(chunk, "mean", "mean voltage off", judged, limit, describe, exceptions())
-        return np.asarray(off[:, 0] > limit)
+        return np.asarray((off > limit).any(axis=1))
 
     def _true_shares(self, chunk: Chunk) -> Array:
         """One at its upper limit may be lower than the others, and one at its lower, higher."""
         now, counted = chunk.loads.conditions, chunk.healthy & self.setting.grid.is_converter
-        share = chunk.true_share
+        share, sections = chunk.true_share, chunk.sections
         can_fall = ~chunk.at_floor & (share > now.min_share + NEAR_LIMIT)
         can_rise = ~chunk.at_ceiling & (share < now.max_share - NEAR_LIMIT)
         highs, lows = (np.where(counted & can, share, np.nan) for can in (can_fall, can_rise))
 
         def spread(highs: Array, lows: Array) -> Array:
-            highs, lows = highs - self._more_unsure, lows + self._more_unsure
-            result: Array = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)
-            return result.clip(0)
+            highest = sections.reduce(np.fmax, highs - self._more_unsure, np.nan)
+            lowest = sections.reduce(np.fmin, lows + self._more_unsure, np.nan)
+            return sections.once((highest - lowest).clip(0))
 
-        def describe(row: int, _: int) -> tuple[str, str]:
-            low = np.nanargmin(lows[row] + self._more_unsure)
-            high = np.nanargmax(highs[row] - self._more_unsure)
+        def describe(row: int, first: int) -> tuple[str, str]:
+            unsure = np.where(sections.beside(row, first), self._more_unsure, np.nan)
+            low, high = np.nanargmin(lows[row] + unsure), np.nanargmax(highs[row] - unsure)
             return self.names[high], (
                 f"it carries a share of {highs[row, high]:.4f},"
                 f" and {self.names[low]} one of {lows[row, low]:.4f}"
             )
 
         def exceptions() -> Exceptions:
-            yield from self._beyond_help(chunk, apart > limit)
-            frozen = self._frozen(chunk, apart > limit)
+            yield from _beyond_help(chunk, apart > limit)
+            frozen = np.zeros(chunk.healthy.shape, bool)
+            for flow in _flows_where(chunk, apart > limit):
+                frozen[flow.rows] |= self._frozen(chunk, flow)
             rest = spread(np.where(frozen, np.nan, highs), np.where(frozen, np.nan, lows))
             yield "must_hold", ~(rest > _widened(chunk, limit))
 
         widest, limit, clause = spread(highs, lows), self._share_limit, "true shares apart"
-        apart = np.where(self.timeline.whole[chunk.stretch], widest, np.nan)
-        self._gauge(chunk, "shares", clause, apart[:, None], limit, describe, exceptions())
-        return np.asarray(widest > limit)
+        apart = np.where(sections.of_nodes(chunk.whole), widest, np.nan)
+        self._gauge(chunk, "shares", clause, apart, limit, describe, exceptions())
+        return np.asarray((widest > limit).any(axis=1))
 
-    def _frozen(self, chunk: Chunk, wrong: Array) -> Array:
+    def _frozen(self, chunk: Chunk, flow: SectionFlow) -> Array:
         """The converters that cannot commit, where no setpoints of the others could suit theirs.
 
         Equal shares fix every voltage but for a common offset, and each frozen setpoint fixes that.
         """
-        rows, size = _judged_rows(chunk, wrong), self.graph.size
-        sharing = (chunk.healthy & self.setting.grid.is_converter)[rows]
+        rows, size = flow.rows, self.graph.size
+        sharing = chunk.healthy[rows] & flow.converters
         stuck = sharing & ~chunk.syncs.can_commit[rows]
-        voltage, share, _ = Causes(chunk, rows).shared_equally(sharing, chunk.share[rows])
+        voltage, share, _ = flow.shared_equally(sharing, chunk.share[rows])
         droop = self.setting.grid.sheet.droop
         offsets = np.where(stuck, chunk.followed[rows] - droop * share - voltage[:, :size], np.nan)
         low, high = np.fmin.reduce(offsets, axis=1), np.fmax.reduce(offsets, axis=1)
@@ -188,17 +198,7 @@ class Agreement(Check):
         slack = droop * (self._share_limit / 2 + self._more_unsure)
         low, high = np.fmin.reduce(offsets + slack, axis=1), np.fmax.reduce(offsets - slack, axis=1)
         impossible |= (high > low) | (stuck == sharing).all(axis=1)
-        frozen = np.zeros(chunk.healthy.shape, bool)
-        frozen[rows] = stuck & impossible[:, None]
-        return frozen
-
-    def _beyond_help(self, chunk: Chunk, wrong: Array) -> Exceptions:
-        rows = _judged_rows(chunk, wrong)
-        causes = Causes(chunk, rows)
-        for name in ("overload", "weak_lines"):
-            applies = np.zeros_like(wrong)
-            applies[rows] = getattr(causes, name)
-            yield name, applies
+        return np.asarray(stuck & impossible[:, None])
 
     def _gauge(
         self,
@@ -219,8 +219,8 @@ class Agreement(Check):
         exceptions = chain(exceptions, [(SLOW_WAY, self._steering.held_up)])
         self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
-        tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)
-        self.scorecard.exercised |= bool((judged[chunk.new][tested[chunk.new]] >= 0).any())
+        tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)[:, None]
+        self.scorecard.exercised |= bool((tested & (judged >= 0))[chunk.new].any())
 
     def _trust(self, chunk: Chunk) -> None:
         graph, quiet = self.graph, chunk.quiet[:, None]
@@ -229,27 +229,49 @@ class Agreement(Check):
             status = STATUS_NAMES[chunk.status[row, node]]
             return self.names[node], f"it is {status} though it has a healthy, connected neighbor"
 
-        def describe_verdict(row: int, edge: int) -> tuple[str, str, str]:
+        def describe_light(row: int, node: int) -> tuple[str, str]:
+            return self.names[node], "it is ok, not dark, though its section is dead"
+
+        def describe_verdict(row: int, node: int) -> tuple[str, str, str]:
+            edge = int((wary[row] & (graph.observer == node)).argmax())
             observer, subject = graph.ends(edge)
             verdict = VERDICT_NAMES[chunk.held[row, edge]]
             words = f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
             return observer, words, subject
 
+        dead = chunk.sections.of_nodes(chunk.sections.dead)
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
-        unwell = quiet & accompanied & chunk.present & (chunk.status != OK)
+        unwell = quiet & accompanied & ~dead & chunk.present & (chunk.status != OK)
         self.scorecard.sweep(chunk, "a connected node is ok", unwell, describe_status)
+        if dead.any():
+            dark = windows.streak(dead & (np.abs(chunk.voltage) < _DARK)) > PHYSICS
+            lit = quiet & dark & chunk.healthy & chunk.active & (chunk.status == OK)
+            self.scorecard.sweep(chunk, "a node in a dead section is dark", lit, describe_light)
         mates = self._mates[chunk.stretch] & ~self.timeline.tapped[chunk.stretch]
         wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
-        mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
-        self.scorecard.sweep(
-            chunk, "a healthy neighbor is not left out", wary, describe_verdict, mended
-        )
+        if wary.any():
+            mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
+            doubting = graph.by_observer(np.logical_or, wary, False)
+            self.scorecard.sweep(
+                chunk, "a healthy neighbor is not left out", doubting, describe_verdict, mended
+            )
 
 
-def _judged_rows(chunk: Chunk, wanted: Array) -> Array:
-    return np.flatnonzero(wanted & chunk.quiet & (chunk.rounds >= chunk.start))
+def _flows_where(chunk: Chunk, wrong: Array) -> Iterator[SectionFlow]:
+    """Of the quiet rounds that are new."""
+    judged = wrong.any(axis=1) & chunk.quiet & (chunk.rounds >= chunk.start)
+    return flows(chunk, np.flatnonzero(judged))
+
+
+def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:
+    sections = list(_flows_where(chunk, wrong))
+    for name in ("overload", "weak_lines"):
+        applies = np.zeros_like(wrong)
+        for flow in sections:
+            applies[flow.rows] |= getattr(flow, name)[:, None] & flow.buses[:, : wrong.shape[1]]
+        yield name, applies
 
 
 def _widened(chunk: Chunk, limit: Array | float) -> Array:
-    result: Array = limit + 2 * chunk.loads.stir
+    result: Array = limit + 2 * chunk.loads.stir[:, None]
     return result

@@ -137,6 +137,7 @@ class CommitCheck(Progressing):
             return self._names[node], words
 
         unseen = ~chunk.honest | (timeline.unrecorded | timeline.thinned[:, None])[chunk.stretch]
+        unseen |= timeline.plantless[chunk.stretch] & ~chunk.present
         unseen = chunk.accrued("unseen since a commit", unseen, ~windows.previous(fresh, False)) > 0
         # A restart brings back an older value, and so may a first row that lacks its forerunners.
         begins = chunk.fresh | (chunk.running & ~chunk.present)

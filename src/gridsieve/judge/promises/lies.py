@@ -79,7 +79,8 @@ class LinkOfLiar:
             off |= abs(event.voltage - 1) > VOLTAGE_OFF
         if event.share is not None:
             free_kw = chunk.setting.grid.rating_kw * ~(chunk.at_floor | chunk.at_ceiling)
-            common = (chunk.share * free_kw).sum(axis=1) / free_kw.sum(axis=1)
+            commons = chunk.sections.of_nodes(chunk.sections.mean(chunk.share, free_kw))
+            common = np.broadcast_to(commons, free_kw.shape)[:, self.hijack.node]
             off |= np.abs(event.share - common) > SHARE_OFF
         return off & self.lasts(chunk)
 

@@ -61,6 +61,7 @@ class BrokenSensors:
         graph, held, bound = self._setting.graph, chunk.held, self._bound[chunk.stretch]
         broken, off, glaring = self._faults(chunk, hits)
         limited = (chunk.at_floor | chunk.at_ceiling) & self._setting.grid.is_converter
+        limited |= chunk.sections.of_nodes(chunk.sections.dead)  # no physics checks a meter there
         counts = bound & chunk.in_touch & ~limited[:, graph.subject]
         named = held & (FAULTY | HIJACKED) != 0
         waited = np.zeros(held.shape, np.int32)

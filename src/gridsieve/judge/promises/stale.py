@@ -147,8 +147,20 @@ class Stale(Check):
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
         # A mark that had a ground when it was given must go once that is long over.
         kept = doubted & unexplained & clean[:, None] & chunk.active[:, graph.observer]
-        bad = (alarms & groundless | kept) & late & chunk.honest[:, graph.observer]
+        closed = chunk.stated.line_closed
+        switched = (closed != np.vstack([closed[:1], closed[:-1]])).any(axis=1, keepdims=True)
+        switched = windows.lately(switched, QUIET) & ~silent
+        false = alarms & groundless & chunk.honest[:, graph.observer]
+        bad = (false & ~switched | kept & chunk.honest[:, graph.observer]) & late
         self.scorecard.sweep(chunk, "lateness is not blamed", bad, describe)
+
+        def describe_switching(row: int, edge: int) -> tuple[str, str, str]:
+            observer, subject = graph.ends(edge)
+            verdict = VERDICT_NAMES[blamed[row, edge]]
+            words = f"it marked {subject} {verdict}, which is healthy, after a line was switched"
+            return observer, words, subject
+
+        self.scorecard.sweep(chunk, "switching is not blamed", false & switched, describe_switching)
 
     def _innocent(self, chunk: Chunk) -> Array:
         """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.

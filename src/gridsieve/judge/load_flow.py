@@ -1,0 +1,178 @@
+"""What a section's loads ask of its converters, by a load flow and not by what they gave.
+
+Each array has a row for each of the rounds that were asked about.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.grid import LOWEST_VOLTAGE
+from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
+from gridsieve.system.caching import cached_property
+
+FULL = 0.95  # of the limit on shares
+_FLOW_PASSES = 6
+_BISECTIONS = 20
+_DROOP_PASSES = 60
+_ON_LINE = 1e-4  # of a share
+_ROUNDING = 1e-6
+
+
+class LoadFlow(NamedTuple):
+    """A steady state at nominal mean voltage and the lines' stated resistance, by round."""
+
+    voltage: Array  # by bus
+    share: Array  # by converter, had it been among those that share
+    demand_kw: Array  # the current that those must give together, at nominal voltage
+
+
+def flows(chunk: Chunk, rows: Array) -> Iterator["SectionFlow"]:
+    """One for each section, in those of these rounds in which it is powered."""
+    sections, width = chunk.sections, len(chunk.setting.grid.names)
+    for inside in sections.each():
+        buses = np.broadcast_to(inside & ~sections.dead, (len(inside), width))
+        if len(own := rows[buses[rows].any(axis=1)]):
+            yield SectionFlow(chunk, own, buses[own])
+
+
+class SectionFlow:
+    def __init__(self, chunk: Chunk, rows: Array, buses: Array) -> None:
+        self._chunk, self.rows, self.buses = chunk, rows, buses
+        self._grid = grid = chunk.setting.grid
+        self._limits = chunk.setting.case.settings.limits
+        self._conditions = chunk.loads.conditions
+        self._share = chunk.share[rows]
+        self._floor = self._conditions.min_share[rows]
+        self._ceiling = self._conditions.max_share[rows]
+        self.converters = buses[:, : len(grid.is_converter)] & grid.is_converter
+        self._rating_kw = self.converters * grid.rating_kw
+        timeline = chunk.setting.timeline
+        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
+        able = chunk.healthy & chunk.running & chunk.syncs.can_commit
+        self.free = (able & (beside | (chunk.status == OK)))[rows] & self.converters
+        self._free_kw = self.free * grid.rating_kw
+
+    @cached_property
+    def overload(self) -> Array:
+        return np.asarray(np.logical_or(*self.overloads))
+
+    @cached_property
+    def overloads(self) -> tuple[Array, Array]:
+        """Where the free converters have too much to give, and where too much to take."""
+        return self._in_both_flows(self._lacks), self._in_both_flows(self._exceeds)
+
+    @property
+    def strained(self) -> Array:
+        """Where they have too much either way, with the others on their droop lines."""
+        return self._lacks(self._others_on_droop) | self._exceeds(self._others_on_droop)
+
+    def _lacks(self, flow: LoadFlow) -> Array:
+        most = np.minimum(self._ceiling, FULL * self._limits.share) * self._free_kw
+        return np.asarray(flow.demand_kw >= most.sum(axis=1) - _ROUNDING)
+
+    def _exceeds(self, flow: LoadFlow) -> Array:
+        least = np.maximum(self._floor, -FULL * self._limits.share) * self._free_kw
+        return np.asarray(flow.demand_kw <= least.sum(axis=1) + _ROUNDING)
+
+    @cached_property
+    def weak_lines(self) -> Array:
+        limits, is_bus = self._limits.voltage, self._grid.is_bus & self.buses
+        return self._in_both_flows(
+            lambda flow: np.asarray((near_a_limit(flow.voltage, limits) & is_bus).any(axis=1))
+        )
+
+    def _in_both_flows(self, shows: Callable[[LoadFlow], Array]) -> Array:
+        """A cause must show in both, or the free converters could make one by dragging the grid."""
+        result: Array = self.free.any(axis=1) & shows(self._others_in_place)
+        return result & shows(self._others_on_droop) if result.any() else result
+
+    @cached_property
+    def _others_in_place(self) -> LoadFlow:
+        """The loads draw more or less than they did, and each converter takes its part of that."""
+        chunk, rows, share = self._chunk, self.rows, self._share
+        recorded = self.shared_equally(self.free, share)
+        more_kw = recorded.demand_kw - (share * self._free_kw).sum(axis=1)
+        gives = self.free | ~(chunk.at_floor | chunk.at_ceiling)[rows]
+        part = more_kw / (gives * self._rating_kw).sum(axis=1).clip(_ROUNDING)
+        moved = (share + gives * part[:, None]).clip(self._floor, self._ceiling)
+        return self.shared_equally(self.free, moved) if (gives & ~self.free).any() else recorded
+
+    @cached_property
+    def _others_on_droop(self) -> LoadFlow:
+        """Each of the others at the share that its droop line asks for at its bus in this flow.
+
+        Their own currents move their buses, so the shares are found by the secant method
+        (Barzilai and Borwein's steps), within their limits.
+        """
+        chunk, rows = self._chunk, self.rows
+        droop, voltage = self._grid.sheet.droop, chunk.voltage[rows]
+        limited = (chunk.at_floor | chunk.at_ceiling)[rows]
+        setpoint = np.where(limited, chunk.followed[rows], voltage + droop * self._share)
+        others = self.converters & ~self.free
+
+        def wanting(flow: LoadFlow, share: Array) -> Array:
+            return np.where(others, (setpoint - flow.voltage[:, : len(share.T)]) / droop - share, 0)
+
+        share, gain = self._share, np.full((len(rows), 1), 0.1)
+        flow = self.shared_equally(self.free, share)
+        want = wanting(flow, share)
+        for _ in range(_DROOP_PASSES):
+            left = (share + want).clip(self._floor, self._ceiling) - share
+            moving = others & (others & (np.abs(left) > _ON_LINE)).any(axis=1, keepdims=True)
+            if not moving.any():
+                break
+            step = moving * ((share + gain * want).clip(self._floor, self._ceiling) - share)
+            share = share + step
+            flow = self.shared_equally(self.free, share)
+            before, want = want, wanting(flow, share)
+            size, eased = ((step * by).sum(axis=1, keepdims=True) for by in (step, before - want))
+            gain = np.divide(size, eased, out=gain, where=eased > 0)
+        return flow
+
+    def shared_equally(self, sharing: Array, others: Array) -> LoadFlow:
+        """The scenario's loads, if these converters share what the others' shares leave them."""
+        now, rows, size = self._conditions, self.rows, self.free.shape[1]
+        power, current, resistance = (kw[rows] * self.buses for kw in now[:3])
+        closed = now.line_closed[rows]
+        changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
+        others_kw = np.where(sharing | ~self.converters, 0, others) * self._rating_kw
+        sharing_kw, shares = sharing * self._rating_kw, np.zeros(sharing.shape)
+        voltage, demand_kw = np.ones(power.shape), np.zeros(len(rows))
+        weights = self.converters / self.converters.sum(axis=1, keepdims=True).clip(1)
+        for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
+            impedance = self._grid.impedance(closed[part[0]])
+            for _ in range(_FLOW_PASSES):
+                at = voltage[part].clip(LOWEST_VOLTAGE)
+                flow = -(power[part] / at + current[part] + resistance[part] * at)
+                flow[:, :size] += others_kw[part]
+                demand_kw[part] = -flow.sum(axis=1)
+                shares[part] = self._equal_shares(demand_kw[part], sharing_kw[part], part)
+                flow[:, :size] += sharing_kw[part] * shares[part]
+                drops = flow @ impedance
+                mean = (drops[:, :size] * weights[part]).sum(axis=1, keepdims=True)
+                voltage[part] = drops + 1 - mean
+        return LoadFlow(voltage, shares, demand_kw)
+
+    def _equal_shares(self, demand_kw: Array, rating: Array, part: Array) -> Array:
+        """One share for all that meets the demand, as far as each converter's limits allow."""
+        floor, ceiling = self._floor[part], self._ceiling[part]
+        level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
+        limited = (((level < floor) | (level > ceiling)) & (rating > 0)).any(axis=1, keepdims=True)
+        if limited.any():
+            low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
+            for _ in range(_BISECTIONS):
+                trial = (low + high) / 2
+                short = ((trial.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
+                low, high = np.where(short, trial, low), np.where(short, high, trial)
+            level = np.where(limited, trial, level)
+        return level.clip(floor, ceiling)
+
+
+def near_a_limit(voltage: Array, limits: tuple[float, float]) -> Array:
+    """Where a voltage is within 0.01 of a limit, or beyond."""
+    result: Array = (voltage <= limits[0] + NEAR_LIMIT) | (voltage >= limits[1] - NEAR_LIMIT)
+    return result
