@@ -36,9 +36,11 @@ __all__ = ["Run", "build", "compare", "load", "open_run", "run", "save"]
 
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
-_NODE_COLUMNS = {"links": "a", "buses": "bus", "peaks": "bus", "equipment": "bus"} | dict.fromkeys(
-    ("verdicts", "scores", "left_out"), "observer"
-)
+_NODE_COLUMNS = {
+    "links": "a",
+    **dict.fromkeys(("buses", "peaks", "own_loads", "equipment"), "bus"),
+    **dict.fromkeys(("verdicts", "scores", "left_out"), "observer"),
+}
 
 
 @dataclass(frozen=True)

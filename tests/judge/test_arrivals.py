@@ -4,7 +4,7 @@ import struct
 
 import pytest
 from judge_rigs import calm, event
-from judge_spoiling import holds, pair
+from judge_spoiling import holds, inconclusive, pair
 from pandas.testing import assert_frame_equal
 
 from gridsieve.control.controller import Controller
@@ -77,8 +77,8 @@ def test_a_plain_lie_that_waited_for_a_paused_neighbor_is_due(tmp_path):
 @pytest.mark.parametrize(
     ("lossy", "lies", "status"),
     [
-        ((0, 1, 0), 1, "broken"),
-        ((1, 0, 60), 1, "broken"),
+        ((0, 1, 0), 1, "inconclusive"),
+        ((1, 0, 60), 1, "inconclusive"),
         ((1, 0, 0), 12, "held"),
         ((1, 0, 0), 13, "broken"),
     ],
@@ -124,9 +124,11 @@ def test_in_format_2_a_lost_lie_leaves_the_tables_of_one_that_was_ignored(tmp_pa
     one, other = (in_format_2(tmp_path / str(lost), lost=lost) for lost in (True, False))
     for table in (path.stem for path in one.path.glob("*.parquet")):
         assert_frame_equal(one.read(table), other.read(table), check_dtype=False, check_exact=True)
-    assert other.judge().promises["caught"] == "broken"
+    for run in (one, other):
+        inconclusive(run, "a lie that the network lost")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no table says whether it arrived")
-def test_in_format_2_a_lost_lie_is_not_due(tmp_path):
-    holds(in_format_2(tmp_path / "run", lost=True))
+def test_on_one_machine_no_lie_is_lost_without_a_trace(tmp_path):
+    run = in_format_2(tmp_path / "run", lost=False)
+    run.info(hosts=[{"name": "a", "nodes": ["i/0", "i/1"], "islands": ["i"]}])
+    assert run.judge().promises["caught"] == "broken"

@@ -246,14 +246,51 @@ def judged(plant, out, **options):
     return gridsieve.run(scenario, out, engine="virtual").verdict.promises
 
 
+class Secretive(Batteries):
+    """It has the same load, and leaves its inputs as they were."""
+
+    period, lasts = 600, 300
+
+    def step(self, inputs):
+        own = np.zeros(len(inputs.load_a))
+        own[1] = 3.0 * (inputs.round >= 300 and (inputs.round - 300) % self.period < self.lasts)
+        return self.tell(super().step(inputs._replace(load_a=inputs.load_a + own)), own)
+
+    def tell(self, outputs, own):
+        return outputs
+
+
+class Candid(Secretive):
+    def tell(self, outputs, own):
+        return outputs._replace(own_load_a=own)
+
+
 @pytest.mark.parametrize(
-    ("plant", "options"), [(Restless, {}), (Batteries, {"charge_ah": {"5": 0.005}})]
+    ("plant", "options"), [(Restless, {}), (Candid, {}), (Batteries, {"charge_ah": {"5": 0.005}})]
 )
-def test_an_unstated_load_or_limit_breaks_no_promise(tmp_path, monkeypatch, plant, options):
+def test_a_load_or_limit_of_its_own_breaks_no_promise(tmp_path, monkeypatch, plant, options):
     promises = judged(plant, tmp_path / "a", **options)
     assert promises["agreement"] == "held" and "broken" not in promises.values()
-    monkeypatch.setattr(chunks, "CustomLoads", lambda _, grid, stated, true: stated)
+    monkeypatch.setattr(chunks, "CustomLoads", lambda _, grid, stated, own, true: stated)
     assert judged(plant, tmp_path / "b", **options)["agreement"] == "broken"
+
+
+@pytest.mark.parametrize("plant", [Restless, Candid])
+def test_its_own_loads_are_on_record(tmp_path, plant):
+    judged(plant, tmp_path / "o")
+    run = gridsieve.open_run(tmp_path / "o")
+    own = run.frame("own_loads").query("current_kw != 0")
+    assert list(own["round"]) == list(range(300, 600)) and own.bus.nunique() == 1
+    assert np.allclose(own.current_kw, 3 * run.scenario.islands[0].volts / 1000)
+
+
+@pytest.mark.parametrize(("period", "lasts"), [(600, 300), (60, 30), (600, 3)])
+def test_a_load_that_it_keeps_to_itself_leaves_the_run_open(tmp_path, period, lasts):
+    promises = judged(
+        type("Mine", (Secretive,), {"period": period, "lasts": lasts}), tmp_path / "o"
+    )
+    assert promises["agreement"] == "inconclusive" and "broken" not in promises.values()
+    assert "own_load_a" in gridsieve.open_run(tmp_path / "o").verdict.inconclusive[0]
 
 
 def test_the_capacitors_of_a_large_island_do_not_pass_for_moving_loads(tmp_path):
@@ -285,11 +322,6 @@ def test_a_plant_on_which_the_fleet_cannot_agree_is_no_excuse(tmp_path):
     assert judged(Deaf, tmp_path / "o")["agreement"] == "broken"
 
 
-CAPACITOR = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a capacitor's current looks like an unstated load"
-)
-
-
 def ringing(tmp_path, plant):
     buses = [{"name": name, "rating_kw": 50, "load_kw": 5} for name in "ab"]
     buses.append({"name": "drive", "load_kw": 30, "capacitance_mf": 1})
@@ -300,14 +332,11 @@ def ringing(tmp_path, plant):
     return gridsieve.run(scenario, tmp_path / "o", engine="virtual").verdict
 
 
-@pytest.mark.parametrize(
-    "plant", [{"dynamics": True}, pytest.param({"plant": Wrapped}, marks=CAPACITOR)]
-)
+@pytest.mark.parametrize("plant", [{"dynamics": True}, {"plant": Wrapped}])
 def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
     assert ringing(tmp_path, plant).promises["agreement"] == "broken"
 
 
-@CAPACITOR
 def test_its_lines_are_not_called_weak_for_that(tmp_path):
     verdict = ringing(tmp_path, {"plant": Wrapped})
     assert verdict.promises["safe"] == "broken" and verdict.promises["agreement"] != "held"
@@ -326,9 +355,9 @@ class Resonant(Batteries):
         swing = getattr(self, "state", volts + 1) - volts
         self.state = volts + 20 * swing / abs(swing) / turn
         self.drawn_a += (self.state.imag / ohm,)
-        inputs.load_a[0] += self.drawn_a[-1]
+        first, *others = inputs.load_a
         np.save(self.setup.options["folder"] + "/drawn", self.drawn_a)
-        return super().step(inputs)
+        return super().step(inputs._replace(load_a=[first + self.drawn_a[-1], *others]))
 
 
 class Mimicking(Batteries):
@@ -339,7 +368,7 @@ class Mimicking(Batteries):
         return super().step(inputs)
 
 
-def test_a_plant_that_rings_leaves_the_very_records_of_one_whose_load_pulses(tmp_path):
+def test_only_its_own_loads_tell_a_plant_that_rings_from_one_whose_load_pulses(tmp_path):
     def run(plant, **options):
         island = {"controllers": 4, "plant": plant, "plant_options": options}
         scenario = scenarios.from_dict({"rounds": 260, "island": [island]})
@@ -351,6 +380,8 @@ def test_a_plant_that_rings_leaves_the_very_records_of_one_whose_load_pulses(tmp
         assert rings.frame(name).equals(pulses.frame(name))
     assert np.ptp(rings.frame("plant").query("round >= 200").share) > 0.1
     assert pulses.verdict.promises["agreement"] == "not_exercised"
+    assert rings.verdict.promises["agreement"] == "broken"
+    assert "taken for a capacitor's current" in " ".join(rings.verdict.notes)
 
 
 class Pulsing(Batteries):

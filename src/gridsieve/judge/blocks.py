@@ -10,7 +10,7 @@ from gridsieve.judge import rebuilt
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN, Cursor, Rows, decoded, reading, within
 from gridsieve.judge.terms import STATUS_NAMES, VERDICTS
-from gridsieve.records.raw import EQUIPMENT_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
+from gridsieve.records.raw import EQUIPMENT_COLUMNS, OWN_LOAD_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 
 _ROUND_COLUMNS = (
@@ -41,6 +41,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
         "plant": (PLANT_COLUMNS, nodes),
         "buses": (("voltage",), buses),
         "peaks": (PEAK_COLUMNS, points),
+        "own_loads": (OWN_LOAD_COLUMNS, points),
         "equipment": (EQUIPMENT_COLUMNS, points),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),
         "left_out": (("left_out",), pairs),

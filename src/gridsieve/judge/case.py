@@ -198,6 +198,8 @@ def split(
         keyed["buses"] = "bus"
     if any(island.dynamics for island in scenario.islands):
         keyed["peaks"] = "bus"
+    if any(island.records_own_loads for island in scenario.islands):
+        keyed["own_loads"] = "bus"
     if any(island.equipped_buses for island in scenario.islands):
         keyed["equipment"] = "bus"
     if "arrivals" in lacks.tables:  # they are rebuilt from the first lies

@@ -1,70 +1,88 @@
-"""The loads and limits of a user's own plant, which may have more of them than the scenario states.
+"""The loads and limits of a user's own plant: the stated ones, and those that it says it adds.
 
-Its records are true values, so no sensor blurs them. But its lines are known only within
-``line_error``, and nothing is assumed of its converters' equations.
+No load is inferred from its currents. Those serve only to notice a plant that has not told all.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
-from gridsieve.judge.responses import Response, slopes_kw, unexplained
 from gridsieve.judge.rig_loads import Readings, held_to
-from gridsieve.judge.terms import CALM, Array
-from gridsieve.scenario import dynamics
+from gridsieve.judge.terms import CALM, PHYSICS, QUIET, TIMELY, Array
+from gridsieve.records.raw import OWN_LOAD_COLUMNS
+from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Scenario
 
-_CAPACITORS = 16  # the most that the plant may have, in stated ones
+_ANSWER = 5  # ratings per unit of voltage: the most that a bus's capacitor and loads lastingly give
+
+
+class Imbalance(NamedTuple):
+    """By round and bus, in smallest ratings."""
+
+    drawn: Array  # what its converter and lines bring it, beyond the loads on record
+    unsure: Array  # how much of that `line_error` can explain
 
 
 class CustomLoads(Loads):
-    """What a bus draws beyond its stated loads counts as a constant current."""
-
-    def __init__(self, settings: Scenario, grid: StatedGrid, known: Loads, true: Readings) -> None:
-        self._stated, stated = known, known.conditions
-        flow_kw = grid.flows(true.voltage, stated.line_closed)
-        at = true.voltage.clip(LOWEST_VOLTAGE)
-        more_kw = -(stated.power_kw / at + stated.current_kw + stated.resistance_kw * at)
-        more_kw[:, : len(grid.rating_kw)] += true.share * grid.rating_kw
-        more_kw = _bridged(more_kw - flow_kw @ grid.incidence)
-        voltage = _bridged(at).clip(LOWEST_VOLTAGE)
-        self._loads = _with_sum(grid, more_kw)
-        least, most = (_with_sum(grid, kw) for kw in slopes_kw(grid, stated, more_kw, voltage))
-        self._responses = (
-            Response(np.column_stack([voltage, voltage[:, grid.is_bus].mean(axis=1)]), least, most),
-            Response(_with_sum(grid, _charging_kw(settings, grid, voltage)), 0, _CAPACITORS),
-        )
-        self._flow = _bridged(flow_kw) / grid.smallest_kw
-        error = settings.sensors.line_error / (1 - settings.sensors.line_error)
-        self._errors = error * np.pad(np.abs(grid.incidence), ((0, 0), (0, 1)))
-        found = limits.flagged(settings, grid, stated, true.share, true.flags)
+    def __init__(
+        self,
+        settings: Scenario,
+        grid: StatedGrid,
+        known: Loads,
+        own: dict[str, Array],
+        true: Readings,
+    ) -> None:
+        """``own`` has the columns of the table ``own_loads``, if there is one."""
+        self._known, stated = known, known.conditions
+        none = np.zeros(stated.power_kw.shape)
+        added = {name: _bridged(own.get(name, none)) for name in OWN_LOAD_COLUMNS}
+        self._added = np.sum([*added.values()], axis=0) / grid.smallest_kw
         self._limits = held_to(true, CALM)
-        super().__init__(grid, found._replace(current_kw=stated.current_kw + more_kw))
+        found = limits.flagged(settings, grid, stated, true.share, true.flags)
+        now = found._replace(**{name: getattr(found, name) + kw for name, kw in added.items()})
+        super().__init__(grid, now)
+        self.imbalance = _imbalance(settings, grid, now, true)
+        self.unsure = _may_have_moved(grid, self.imbalance, _bridged(true.voltage))
 
     def moved(self, before: int) -> Array:
-        """What the voltage's own moves can explain is no load that moves, nor is what is slight."""
-        lines = windows.swing(self._flow, before) @ self._errors
-        swing = unexplained(self._loads, self._loads, self._responses, before, CALM + lines) - lines
-        unstated = swing.max(axis=1, initial=0, where=swing > CALM)
-        moves = [self._stated.moved(before), unstated, self._limits.swing(before)]
+        added = windows.swing(self._added, before).max(axis=1).round(9)
+        moves = [self._known.moved(before), added, self._limits.swing(before)]
         result: Array = np.maximum.reduce(moves)
         return result
 
 
-def _with_sum(grid: StatedGrid, load_kw: Array) -> Array:
-    """In all buses' sum the lines and their errors cancel. All converters share its moves."""
-    return np.column_stack([load_kw / grid.smallest_kw, load_kw.sum(axis=1) / grid.rating_kw.sum()])
+def _imbalance(settings: Scenario, grid: StatedGrid, now: Conditions, true: Readings) -> Imbalance:
+    flow_kw, at = grid.flows(true.voltage, now.line_closed), true.voltage.clip(LOWEST_VOLTAGE)
+    kw = -flow_kw @ grid.incidence - (now.power_kw / at + now.current_kw + now.resistance_kw * at)
+    kw[:, : len(grid.rating_kw)] += true.share * grid.rating_kw
+    kw[true.voltage < LOWEST_VOLTAGE] = 0  # no equation is stated for a load in a brownout
+    error = settings.sensors.line_error / (1 - settings.sensors.line_error)
+    unsure_kw = error * np.abs(flow_kw) @ np.abs(grid.incidence)
+    return Imbalance(_bridged(kw) / grid.smallest_kw, _bridged(unsure_kw) / grid.smallest_kw)
 
 
-def _charging_kw(settings: Scenario, grid: StatedGrid, voltage: Array) -> Array:
-    """What the stated capacitors draw as each round ends, by a backward difference of order 2."""
-    (island,) = settings.islands
-    capacitance = np.zeros(len(grid.names))
-    capacitance[grid.is_bus] = dynamics.of(settings, island).capacitance
-    rise = np.diff(voltage, axis=0, prepend=voltage[:1])
-    slope = (3 * rise - windows.previous(rise, 0)) / 2 / (settings.round_ms / 1000)
-    result: Array = capacitance * slope
-    return result
+def _may_have_moved(grid: StatedGrid, imbalance: Imbalance, voltage: Array) -> Array:
+    """The rounds in which an imbalance has lately changed for longer than a capacitor's current.
+
+    Whether a change will last is not known at once, so a new extreme counts too for a while.
+    """
+    rating = np.pad(grid.rating_kw, (0, len(grid.names) - len(grid.rating_kw))) / grid.smallest_kw
+    slack = CALM + _ANSWER * rating.clip(1) * windows.swing(voltage, QUIET)
+    slack += windows.swing(imbalance.unsure, QUIET)
+
+    def extremes(values: Array, before: int) -> tuple[Array, Array]:
+        return windows.trailing(np.fmin, values, before), windows.trailing(np.fmax, values, before)
+
+    least, most = extremes(imbalance.drawn, TIMELY)
+    lasting = extremes(least, QUIET)[1] - extremes(most, QUIET)[0]
+    low, high = extremes(imbalance.drawn, PHYSICS)
+    earlier = np.full(low.shape, np.nan)
+    earlier[PHYSICS + 1 :] = imbalance.drawn[: -PHYSICS - 1]
+    was_low, was_high = extremes(earlier, QUIET)
+    new = np.maximum(was_low - low, high - was_high)
+    return np.asarray((np.fmax(lasting, new) > slack).any(axis=1))
 
 
 def _bridged(values: Array) -> Array:

@@ -17,6 +17,7 @@ from gridsieve.judge.island import IslandOutcome, judge_island, proven
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.promises.safe import worse
 from gridsieve.judge.scorecard import earliest, tightest
+from gridsieve.judge.terms import LOST_LIE, SLOW_WAY, UNTOLD_LOAD
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
@@ -54,6 +55,10 @@ _CONTESTED = (
     "folder gives the verdict. LIST is that of the run"
 )
 _GAP = "missing rows or an error"
+_DOUBTS = {
+    UNTOLD_LOAD: "a load that its plant has, and does not return as `own_load_a` or the like,",
+    LOST_LIE: "a lie that the network lost, which a folder of this age does not record,",
+}
 _RIG = (
     "The plant was a rig, so this run is judged on sensed values: what its sensors read stands"
     " for the truth."
@@ -170,9 +175,10 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     islands = [outcome.verdict for outcome in outcomes]
     liars = [liar for outcome in outcomes for liar in outcome.liars]
     incidents = [incident for outcome in outcomes for incident in outcome.incidents]
-    notes = [*fleet.notes] + [_RIG] * bool(scenario.rig)
+    notes = [*fleet.notes, _RIG] if scenario.rig else [*fleet.notes]
     for spec in dict.fromkeys(island.plant for island in scenario.islands if island.plant):
         notes.append(_CUSTOM_PLANT.format(Path(classes.by_name(spec)).name))
+    notes += [note for outcome in outcomes for note in outcome.notes][:_NAMES]
     if stopped and outcomes:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
         if (least := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
@@ -328,7 +334,8 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
 def _doubt(failure: Violation, run: RunInfo, *, is_proven: bool) -> str:
     if is_proven:
         return "only the machine that most hosts are with can decide the run"
-    return f"{_way(run) if failure.excuse else _GAP} may explain that"
+    doubt = _way(run) if failure.excuse == SLOW_WAY else _DOUBTS.get(failure.excuse, _GAP)
+    return f"{doubt} may explain that"
 
 
 def _way(run: RunInfo) -> str:

@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from gridsieve.judge import assumptions, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.steering import SLOW_WAY
-from gridsieve.judge.terms import NEVER, Array
+from gridsieve.judge.terms import DOUBTS, NEVER, Array
 from gridsieve.judge.verdict import Margin, PromiseFinding, Violation
 
 KEPT = 5  # violations that are put into words
@@ -53,7 +52,7 @@ class Scorecard:
         self.exercised = False
         self.finding = PromiseFinding(status="not_exercised")
         self.definite: list[Violation] = []
-        self.held_up: list[Violation] = []  # that a slow way to the plant may explain
+        self.held_up: list[Violation] = []  # that one of the `DOUBTS` may explain
         self._promise = promise
         self._setting = setting
         self._firsts: dict[object, int] = {}  # only each kind's first is put into words
@@ -87,7 +86,7 @@ class Scorecard:
             culprit=culprit,
             excuse=excuse,
         )
-        if excuse == SLOW_WAY:
+        if excuse in DOUBTS:
             self.held_up = earliest([*self.held_up, violation])
         elif excuse:
             finding.excused = earliest([*finding.excused, violation])
@@ -191,10 +190,10 @@ class Scorecard:
 
     def _count(self, round: int, excuse: str, times: int) -> None:
         if excuse:
-            self.finding.excused_count += times * (excuse != SLOW_WAY)
+            self.finding.excused_count += 0 if excuse in DOUBTS else times
         else:
             self.finding.violation_count += times
-            self.finding.unattacked_count += times * (not self._attacked(round))
+            self.finding.unattacked_count += 0 if self._attacked(round) else times
 
     def _attacked(self, round: int) -> bool:
         return bool(round >= self._setting.first_attack)

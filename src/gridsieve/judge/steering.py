@@ -15,7 +15,6 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.records.rounding import differs
 
-SLOW_WAY = "slow_way"  # booked like an excuse, and then given as a doubt
 _MOST_LATE = QUIET // 4  # a way that costs one round in each round trip is late twice as often
 
 

@@ -53,3 +53,9 @@ DEGRADED: Final = 1
 JOINING: Final = 2
 SENSOR_FAULT: Final = 3
 STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")
+
+# A failure with one of these is booked like an excuse, and leaves its promise inconclusive.
+SLOW_WAY: Final = "slow_way"
+UNTOLD_LOAD: Final = "untold_load"
+LOST_LIE: Final = "lost_lie"
+DOUBTS: Final = (SLOW_WAY, UNTOLD_LOAD, LOST_LIE)

@@ -151,7 +151,7 @@ def _names(field: str, setup: Setup) -> list[str]:
     count = len(setup.island.converters)
     if field in ("closed", "line_a"):
         count = len(setup.island.lines)
-    elif field.startswith("load_") or field in ("voltage_v", "lowest_v", "highest_v"):
+    elif "load_" in field or field in ("voltage_v", "lowest_v", "highest_v"):
         count = len(setup.island.buses)
     return [_name(field, index) for index in range(count)]
 

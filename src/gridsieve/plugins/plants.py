@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 from copy import deepcopy
+from operator import add, sub
 from reprlib import repr as shortened
 from typing import Any, TypeVar
 
@@ -20,6 +21,7 @@ Result = TypeVar("Result")
 _MOST_VOLTAGE = 10.0  # per unit; beyond it, an integrator has diverged or a unit is wrong
 _MOST_CURRENT = 1000.0  # the same, of all the island's ratings together
 MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
+_LOADS = ("load_w", "load_a", "load_siemens")
 _AT_LIMIT = 1e-6  # of a share
 
 
@@ -88,10 +90,12 @@ class CustomModel(Model):
         self.accept_setpoints()
         self._schedule.advance(round)
         inputs = _inputs(self._schedule, round, self.state.followed, self._volts, self._rated_a)
+        stated = [list(getattr(inputs, name)) for name in _LOADS]
         outputs = self._call(self._plant.step, inputs)
         if not isinstance(outputs, Outputs):
             raise self._nonsense(f"{shortened(outputs)} from step, and no Outputs")
         self._show(outputs)
+        self._show_loads(stated, inputs, outputs)
         return True
 
     def snapshot(self) -> bytes | None:
@@ -140,6 +144,22 @@ class CustomModel(Model):
         for index, followed in enumerate(state.followed):
             state.reference[index] = followed
 
+    def _show_loads(self, stated: list[list[float]], inputs: Inputs, outputs: Outputs) -> None:
+        """What it has added to its inputs in place, and what it says that it adds."""
+        own_kw: list[float] = []
+        units_per_kw = 1000.0, self._a_per_kw, self._a_per_kw / self._volts
+        for name, before, per_kw in zip(_LOADS, stated, units_per_kw, strict=True):
+            most = self._most_a / self._a_per_kw * per_kw
+            added = [0.0] * len(before)
+            if getattr(inputs, name) != before:
+                added = list(map(sub, self._numbers(inputs, name, self._buses, most), before))
+            if getattr(outputs, f"own_{name}") is not None:
+                told = self._numbers(outputs, f"own_{name}", self._buses, most)
+                added = list(map(add, added, told))
+            own_kw += [one / per_kw for one in added]
+        for index, kw in enumerate(own_kw[: len(self.state.own_loads)]):
+            self.state.own_loads[index] = kw
+
     def _show_peaks(self, outputs: Outputs, voltage: list[float], share: list[float]) -> None:
         peaks: list[float] = []
         for name, extreme, read, last in (
@@ -172,7 +192,9 @@ class CustomModel(Model):
         amperes = self._numbers(outputs, name, self._converters, self._most_a)
         return [one / full for one, full in zip(amperes, self._rated_a, strict=True)]
 
-    def _numbers(self, outputs: Outputs, name: str, places: list[str], most: float) -> list[float]:
+    def _numbers(
+        self, outputs: Outputs | Inputs, name: str, places: list[str], most: float
+    ) -> list[float]:
         values = self._listed(outputs, name, places)
         for place, value in zip(places, values, strict=True):
             if not (isinstance(value, float | int) and -most <= value <= most):
@@ -189,7 +211,7 @@ class CustomModel(Model):
                 raise self._nonsense(f"{name} = {shortened(value)} for {place}, and no bool")
         return list(map(bool, values))
 
-    def _listed(self, outputs: Outputs, name: str, places: list[str]) -> Collection[Any]:
+    def _listed(self, outputs: Outputs | Inputs, name: str, places: list[str]) -> Collection[Any]:
         given = getattr(outputs, name)
         values = given.tolist() if hasattr(given, "tolist") else given
         if not isinstance(values, list | tuple) or len(values) != len(places):

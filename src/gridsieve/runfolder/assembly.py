@@ -18,6 +18,7 @@ from gridsieve.records.raw import (
     CLOCK_SKEW_ROUNDS,
     EQUIPMENT_COLUMNS,
     OLDEST_LIE_ROUNDS,
+    OWN_LOAD_COLUMNS,
     PEAK_COLUMNS,
     PLANT_COLUMNS,
     RECEIVED,
@@ -253,13 +254,17 @@ class IslandRows:
 
     def _plant(self, rows: NDArray[np.float64]) -> Batches:
         rounds, start = rows[:, 0].astype(np.int64) - 1, 1
-        found = {table: series.empty(table) for table in ("peaks", "equipment")}
-        for table, names, count in (
-            ("plant", self._nodes, len(PLANT_COLUMNS)),
-            ("buses", self._buses, 1),
-            *[("peaks", self._all_buses, len(PEAK_COLUMNS))] * self._island.dynamics,
-            *[("equipment", self._equipped, len(EQUIPMENT_COLUMNS))] * bool(len(self._equipped)),
+        found, island = {}, self._island
+        for table, names, count, is_recorded in (
+            ("plant", self._nodes, len(PLANT_COLUMNS), True),
+            ("buses", self._buses, 1, True),
+            ("peaks", self._all_buses, len(PEAK_COLUMNS), island.dynamics),
+            ("own_loads", self._all_buses, len(OWN_LOAD_COLUMNS), island.records_own_loads),
+            ("equipment", self._equipped, len(EQUIPMENT_COLUMNS), len(self._equipped) > 0),
         ):
+            if not is_recorded:
+                found[table] = series.empty(table)
+                continue
             end = start + count * len(names)
             found[table] = batch(
                 table,

@@ -15,7 +15,8 @@ MANIFEST = "manifest.sha256"
 DRAFT = ".gathering"
 TABLES = (
     # Folders of files, by island:
-    *("rounds", "plant", "buses", "peaks", "equipment", "claims", "arrivals", "scores"),
+    *("rounds", "plant", "buses", "peaks", "own_loads", "equipment"),
+    *("claims", "arrivals", "scores"),
     # Single files:
     *("verdicts", "events", "lies", "links", "faults", "left_out"),
 )

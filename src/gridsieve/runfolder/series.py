@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.records.layouts import CLAIMED, HONEST, SENT
-from gridsieve.records.raw import EQUIPMENT_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
+from gridsieve.records.raw import EQUIPMENT_COLUMNS, OWN_LOAD_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.scenario.model import Island
@@ -49,6 +49,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
     "plant": {"node": _TEXT, **dict.fromkeys(PLANT_COLUMNS, _FLOAT)},
     "buses": {"bus": _TEXT, "voltage": _FLOAT},
     "peaks": {"bus": _TEXT, **dict.fromkeys(PEAK_COLUMNS, _FLOAT)},
+    "own_loads": {"bus": _TEXT, **dict.fromkeys(OWN_LOAD_COLUMNS, _FLOAT)},
     "equipment": {"bus": _TEXT, **dict.fromkeys(EQUIPMENT_COLUMNS, _FLOAT)},
     "claims": {
         "node": _TEXT,
@@ -138,7 +139,11 @@ def write_empty(out: Path, islands: list[Island]) -> None:
 
 
 def _tables_of(island: Island) -> list[str]:
-    optional = {"peaks": island.dynamics, "equipment": bool(island.equipped_buses)}
+    optional = {
+        "peaks": island.dynamics,
+        "equipment": bool(island.equipped_buses),
+        "own_loads": island.records_own_loads,
+    }
     return [name for name in TABLES if optional.get(name, True)]
 
 

@@ -79,6 +79,7 @@ def island(recipe: Recipe, name: str, seed: int) -> Island:
         options=recipe.options,
         plant=recipe.plant,
         plant_options=recipe.plant_options,
+        own_loads=bool(recipe.plant),
         buses=buses,
         lines=_lines(buses, edges, recipe.volts, random),
         links=links(recipe, name, seed),

@@ -113,6 +113,7 @@ def _read(
         options=recipe.options,
         plant=recipe.plant,
         plant_options=recipe.plant_options,
+        own_loads=bool(recipe.plant),
         buses=buses,
         lines=lines,
         meters=meters,

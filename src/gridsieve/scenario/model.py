@@ -151,6 +151,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}  # handed to that policy
     plant: str | None = None  # "file.py:Class", in place of the built-in plant
     plant_options: dict[str, Any] = {}  # handed to that plant
+    own_loads: bool = False  # whether that plant's rows have the loads that it adds
 
     @property
     def converters(self) -> list[Bus]:
@@ -161,6 +162,10 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     def plain_buses(self) -> list[Bus]:
         """The buses that have no converter."""
         return [bus for bus in self.buses if bus.rating_kw is None]
+
+    @property
+    def records_own_loads(self) -> bool:
+        return bool(self.plant) and self.own_loads
 
     @property
     def equipped_buses(self) -> list[Bus]:

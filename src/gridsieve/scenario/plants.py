@@ -26,6 +26,7 @@ def resolve(
     notify: Callable[[str], None],
 ) -> dict[str, Any]:
     """An island's table, with the plant's path made absolute. Such a plant may have dynamics."""
+    table = {key: table[key] for key in table if key != "own_loads"}  # a stored scenario has it
     if table.get("plant") is None:
         if table.get("plant_options"):
             notify(f"ignored {place.key}.plant_options, as that island has the built-in plant")

@@ -12,7 +12,7 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.scorecard import Describe, Exceptions, finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
-from gridsieve.judge.steering import SLOW_WAY, Steering
+from gridsieve.judge.steering import Steering
 from gridsieve.judge.terms import (
     CALM,
     FAULTY,
@@ -20,8 +20,10 @@ from gridsieve.judge.terms import (
     OK,
     PHYSICS,
     QUIET,
+    SLOW_WAY,
     STATUS_NAMES,
     SUSPECT,
+    UNTOLD_LOAD,
     VERDICT_NAMES,
     Array,
 )
@@ -216,7 +218,8 @@ class Agreement(Check):
         if worst >= 0:
             self.worst[figure] = finite(worst)
         widened = _widened(chunk, limit), "pu"
-        exceptions = chain(exceptions, [(SLOW_WAY, self._steering.held_up)])
+        doubts = (SLOW_WAY, self._steering.held_up), (UNTOLD_LOAD, chunk.loads.unsure)
+        exceptions = chain(exceptions, doubts)
         self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
         tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)[:, None]

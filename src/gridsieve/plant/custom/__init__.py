@@ -49,6 +49,10 @@ class Outputs(NamedTuple):
     highest_v: Collection[float] | None = None
     lowest_a: Collection[float] | None = None
     highest_a: Collection[float] | None = None
+    # By bus: the loads that it adds to those of its ``Inputs``. Changing those in place does too.
+    own_load_w: Collection[float] | None = None
+    own_load_a: Collection[float] | None = None
+    own_load_siemens: Collection[float] | None = None
 
 
 class CustomPlant:

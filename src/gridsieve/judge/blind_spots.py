@@ -1,0 +1,52 @@
+"""What bears on an island's verdict, and cannot be told from its records. The verdict names it."""
+
+import numpy as np
+
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.custom_loads import CustomLoads
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import CALM, TIMELY
+from gridsieve.scenario import policies
+
+_IMBALANCE = (
+    "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
+    "current. If it is a load, the plant must return it as `own_load_a` or the like."
+)
+_HANG = (
+    "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
+    "have left no trace."
+)
+
+
+class BlindSpots:
+    def __init__(self, setting: Setting) -> None:
+        self._setting = setting
+        self._imbalance = np.zeros(len(setting.grid.names))  # by bus: the most after start-up
+
+    def see(self, chunk: Chunk) -> None:
+        if isinstance(chunk.loads, CustomLoads):
+            drawn, unsure = chunk.loads.imbalance
+            sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
+            self._imbalance = np.fmax(self._imbalance, sure[chunk.new].max(axis=0))
+
+    def notes(self, *, grid_failed: bool) -> list[str]:
+        return [*(self._imbalances() if grid_failed else ()), *self._hangs()]
+
+    def _imbalances(self) -> list[str]:
+        grid, bus = self._setting.grid, int(self._imbalance.argmax())
+        amperes = 1000 * self._imbalance[bus] * grid.smallest_kw / self._setting.case.island.volts
+        return [_IMBALANCE.format(grid.names[bus], amperes)] if self._imbalance[bus] > CALM else []
+
+    def _hangs(self) -> list[str]:
+        """A user's policy dies with its node, and until then a hang looks like a slow round."""
+        case, timeline = self._setting.case, self._setting.timeline
+        if not case.live or case.settings.control.policy in policies.OPTIONS:
+            return []
+        running = timeline.running
+        sudden = timeline.away[-1] if case.run.waited else ~running[-1]  # an event waits for it
+        gone = np.flatnonzero(sudden & running.any(axis=0))
+        if not len(gone):
+            return []
+        since = timeline.ends[np.flatnonzero(running[:, gone[0]])[-1]]
+        others = f" The same goes for {len(gone) - 1} more there." if len(gone) > 1 else ""
+        return [_HANG.format(self._setting.graph.names[gone[0]], since, TIMELY) + others]
