@@ -42,13 +42,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A restart ran an edited module that a method imports](a-restart-ran-an-edited-module-of-a-method.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
 - [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
-- [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
 - [A run deletes another thread's temporary folder](a-run-deletes-another-threads-temporary-folder.md)
 - [Near an overload, a sag lasts while a large converter is missing](a-sag-lasts-while-a-large-converter-is-missing.md)
 - [A sag outlasts its overload](a-sag-outlasts-its-overload.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
 - [A stall of up to 10 rounds made healthy nodes hold](a-short-stall-used-up-the-grace.md)
-- [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)
 - [Delay or random loss at one port was laid to the controllers](a-slow-or-lossy-port-was-not-measured.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
 - [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
@@ -113,6 +111,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
+- [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
 - [A battery excused the controller that cycled it](a-battery-excused-the-controller-that-cycled-it.md)
 - [A blocked port of a plant advised a larger `--slowdown`](a-blocked-plant-port-advised-a-slowdown.md)

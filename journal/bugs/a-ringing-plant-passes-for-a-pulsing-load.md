@@ -1,5 +1,7 @@
 # A user's plant that keeps ringing passes for one with a pulsing load
 
+**Mended in 0.5.0:** [the plant now returns its loads](../loads-on-record.md). What follows is how it stood before.
+
 **Open.** The built-in plant, put behind the interface for users' plants, showed it. A drive behind an inductive line rings between 0.54 and 1.46. `safe` is `broken` either way, but behind the interface `agreement` was `not_exercised`, and the cause was `weak_lines`.
 
 **Cause.** A user's plant may have loads that the scenario does not state. The judge takes all current that the stated lines and loads do not account for as such a load, round by round, and gives those values to its load flow.

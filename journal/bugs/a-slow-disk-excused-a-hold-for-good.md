@@ -1,5 +1,7 @@
 # A slow disk excuses a wrong held setpoint for good
 
+**Mended in 0.5.0,** by the limit of three syncs that the text below had not tried. It counts the rounds that the node ran since its disk last changed.
+
 A model that reviewed 0.4.0 listed the exception, and I wrote a controller against it. Once its disk has refused a write, it offers no other. Cut off, it holds a setpoint that is not on its disk, and the verdict is `held`.
 
 **Cause.** `hold` waits for a disk that has never taken a setpoint, or that kept an overtaken write. It does so for as long as the disk has any fault.

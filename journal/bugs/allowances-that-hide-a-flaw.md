@@ -1,5 +1,7 @@
 # Allowances that hide a flaw
 
+**In 0.5.0** [four of these were narrowed by recorded facts, and the verdict shows the rest](../allowances.md). What follows is how it stood before.
+
 A model that reviewed 0.4.0 listed allowances of the judge that nobody had tried to take back. For each I wrote a flaw that it hides, and then judged the stock controller without it.
 **They are open.** So is [one of `hold`](a-slow-disk-excused-a-hold-for-good.md).
 

@@ -99,7 +99,7 @@ def waits_for_a_second_sync(out, hidden):
 
 def blames_a_delay_beside_liars(out, hidden):
     slow = event(0, "link", "i/1", delay_ms=60)
-    liars = event(100, "hijack", *["i/0", "i/2"][: 1 + hidden], attack="spoof", voltage=1e-6)
+    liars = event(100, "hijack", *["i/0", "i/2"][: 1 + hidden], attack="offset", share=0.001)
     return calm(out, slow, liars, rounds=260, control={"policy": Harsh})
 
 
@@ -149,10 +149,39 @@ CLAUSES = {
     never_steers_under_moving_loads: MEAN_OFF,
     never_steers_beside_half: MEAN_OFF,
 }
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an allowance hides it")
 
 
-@pytest.mark.parametrize("hidden", [False, pytest.param(True, marks=MISSED)])
+def took(verdict, promise, words):
+    return next(one.worst for one in verdict.findings[promise].margins if words in one.clause)
+
+
+def untested(verdict, *assumptions):
+    left = {one.assumption for one in verdict.islands[0].assumptions_left}
+    return verdict.promises["agreement"] == "not_exercised" and left >= set(assumptions)
+
+
+STILL_HIDDEN = {  # the promise as it is stated allows these, and the verdict shows how
+    follows_a_liar: lambda verdict: verdict.excursion.sent > 0.5,
+    twitches: lambda verdict: verdict.excursion.sent > 0.005,
+    commits_late: lambda verdict: took(verdict, "hold", "a disk's recovery") == 19,
+    waits_for_a_second_sync: lambda verdict: took(verdict, "caught", "is isolated") > 20,
+    never_steers_65: lambda verdict: untested(verdict, "size"),
+    never_steers_9_hops: lambda verdict: untested(verdict, "span"),
+    never_steers_under_moving_loads: untested,
+    never_steers_beside_half: lambda verdict: untested(verdict, "minority"),
+}
+
+
 @pytest.mark.parametrize("flaw", CLAUSES)
-def test_the_flaw_is_found(tmp_path, flaw, hidden):
-    assert CLAUSES[flaw] in {clause for _, clause in broken(flaw(tmp_path / "run", hidden).judge())}
+def test_the_flaw_is_found(tmp_path, flaw):
+    assert CLAUSES[flaw] in {clause for _, clause in broken(flaw(tmp_path / "run", False).judge())}
+
+
+@pytest.mark.parametrize("flaw", [flaw for flaw in CLAUSES if flaw not in STILL_HIDDEN])
+def test_and_so_it_is_beside_the_allowance(tmp_path, flaw):
+    assert CLAUSES[flaw] in {clause for _, clause in broken(flaw(tmp_path / "run", True).judge())}
+
+
+@pytest.mark.parametrize("flaw", STILL_HIDDEN)
+def test_or_else_the_verdict_shows_what_it_allowed(tmp_path, flaw):
+    assert STILL_HIDDEN[flaw](flaw(tmp_path / "run", True).judge())

@@ -10,7 +10,6 @@ from gridsieve.judge.promises.commits import Memory
 from gridsieve.records.rounding import STEP, rounded
 
 TINY = 1e-12
-ROUNDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records are rounded")
 
 
 class Creeping(Controller):
@@ -117,11 +116,17 @@ def test_estimates_just_inside_and_just_outside_a_limit_leave_the_same_rows(tmp_
     assert one.read("rounds").equals(other.read("rounds"))
 
 
-@pytest.mark.parametrize("exact", [True, pytest.param(False, marks=ROUNDED)])
+@pytest.mark.parametrize("lowest", [10.0, 9.6])
 @pytest.mark.parametrize(
-    ("lowest", "by", "due"), [(10.0, 0.0049999, "held"), (9.6, 0.0050001, "broken")]
+    ("by", "due"),
+    [
+        (0.00499, "held"),
+        (0.0049999, "inconclusive"),
+        (0.0050001, "inconclusive"),
+        (0.00501, "broken"),
+    ],
 )
-def test_they_get_their_own_verdicts(tmp_path, request, exact, lowest, by, due):
-    if exact:
-        request.getfixturevalue("exact_records")
-    assert apart(tmp_path / "run", lowest, by).judge().promises["agreement"] == due
+def test_so_neither_gets_a_verdict(tmp_path, lowest, by, due):
+    verdict = apart(tmp_path / "run", lowest, by).judge()
+    assert verdict.promises["agreement"] == due
+    assert ("rounding" in " ".join(verdict.inconclusive)) == (due == "inconclusive")

@@ -13,7 +13,7 @@ from gridsieve.cli.terminal import command_line, text
 from gridsieve.tools.grammar import counted
 
 if TYPE_CHECKING:
-    from gridsieve.judge.verdict import GateResult, Margin, PromiseFinding, Verdict, Violation
+    from gridsieve.judge.verdict import GateResult, PromiseFinding, Verdict, Violation
 
 LISTED = 8  # of a list that may be long; summary.json has all of it
 
@@ -36,8 +36,8 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
         (
             promise,
             terminal.status(finding.status),
-            words.fraction(verdict.judged.get(promise, 0.0)),
-            "" if finding.status == "not_exercised" else _margin(finding.margin),
+            words.judged(finding, verdict.judged.get(promise, 0.0)),
+            _margin(finding),
         )
         for promise, finding in verdict.findings.items()
     ]
@@ -81,19 +81,20 @@ def _pace(verdict: Verdict) -> str:
     return pace(verdict.engine, verdict.slowdown)
 
 
-def _margin(margin: Margin | None) -> str:
-    if margin is None:
-        return ""
-    clause = margin.clause.replace("_", " ")
-    return f"{clause}: {margin.worst:.4g} (limit {margin.limit:g} {margin.unit})"
+def _margin(finding: PromiseFinding) -> str:
+    from gridsieve.judge import words
+
+    if margin := words.shown_margin(finding):
+        return f"{margin.clause}: {words.margin(margin)}"
+    return f"failed: {finding.violations[0].clause}" if finding.violations else ""
 
 
 def _rounds_covered(verdict: Verdict) -> Iterator[str]:
+    from gridsieve.judge import words
     from gridsieve.tools.summary import rounds_covered
 
     for promise, finding in verdict.findings.items():
-        shown = finding.status != "not_exercised" and finding.margin
-        if shown and (covered := rounds_covered(promise, shown)):
+        if (shown := words.shown_margin(finding)) and (covered := rounds_covered(promise, shown)):
             yield f"The figure for {promise} is taken {covered}."
 
 
@@ -189,6 +190,8 @@ def _lists(verdict: Verdict) -> Iterator[str]:
             yield from ("", title, *(f"  {line}" for line in lines[:LISTED]))
         if len(lines) > LISTED:
             yield f"  and {len(lines) - LISTED} more, which --json lists"
+        if lines is liars and any(liar.isolated_by for liar in verdict.liars):
+            yield f"  {words.ISOLATION}"
 
 
 def _breaks(verdict: Verdict, folder: Path) -> Iterator[RenderableType]:

@@ -39,6 +39,7 @@ from gridsieve.judge.words import fraction
 from gridsieve.legacy.folders import is_format_1, unrecorded
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo
+from gridsieve.records.rounding import STEP
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario import Scenario, classes, read_resolved
@@ -316,6 +317,9 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         seen = earliest([*finding.violations, *definite])
         certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
         finding.violations = [] if damaged or run.outvoted else certain
+        if blurred := _within_rounding(promise, finding):
+            finding.violations, finding.status, seen = [], "inconclusive", []
+            doubts.append(blurred)
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0
@@ -329,6 +333,21 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         outcome.verdict.promises[promise] = finding.status
     outcome.verdict.status = worst(outcome.verdict.promises.values())
     return doubts
+
+
+def _within_rounding(promise: str, finding: PromiseFinding) -> str:
+    """In words, if only a difference of rounded values puts it on one side of its limit."""
+    near = [one for one in finding.margins if one.worst >= one.limit - STEP]
+    if promise not in ("range", "agreement") or not near:
+        return ""
+    if any(one.worst > one.limit + STEP for one in near):
+        return ""
+    if not {one.clause for one in finding.violations} <= {one.clause for one in near}:
+        return ""
+    return (
+        f"{promise} came nearer to its limit than the records' rounding can tell: {near[0].clause},"
+        f" at {near[0].node or near[0].island} in round {near[0].round}"
+    )
 
 
 def _doubt(failure: Violation, run: RunInfo, *, is_proven: bool) -> str:

@@ -58,6 +58,10 @@ class Setting:
             if hit.event.do in kinds and hit.node in index
         ]
 
+    def is_between_hosts(self, edge: int) -> bool:
+        ends = set(self.graph.ends(edge))
+        return any(len(ends.intersection(host.nodes)) == 1 for host in self.case.run.hosts)
+
     def culprit(self, bus: str, round: int) -> str:
         """The nearest node that was lately hijacked or, failing that, had a broken sensor."""
         lately = self.timeline.during(round - LINGERING, round)

@@ -107,12 +107,13 @@ def test_a_kill_takes_no_rounds_off_a_hang_in_strict_time(start, write, tmp_path
 
 
 KILLS = {"node": "os.kill(os.getpid(), signal.SIGKILL)", "host": "os.killpg(0, signal.SIGKILL)"}
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a sound one")
 
 
-@pytest.mark.parametrize("rest", ["pass", pytest.param("time.sleep(1000)", marks=UNSEEN)])
+@pytest.mark.parametrize("rest", ["pass", "time.sleep(1000)"])
 @pytest.mark.parametrize("lost", KILLS)
-def test_a_run_is_held_unless_a_policy_hung_as_its_node_was_lost(part, write, tmp_path, lost, rest):
+def test_the_verdict_says_that_a_policy_may_have_hung_as_its_node_was_lost(
+    part, write, tmp_path, lost, rest
+):
     """Status 3 is no way out: the sound world is a prompt policy that meets a plain failure.
 
     A host takes its log with it, so there nobody can even know that a round had begun.
@@ -120,6 +121,8 @@ def test_a_run_is_held_unless_a_policy_hung_as_its_node_was_lost(part, write, tm
     write(scenario(280, islands=2))
     code = policy(tmp_path / "mine.py", B, 245, f"{KILLS[lost]}; {rest}")
     first, _ = (part(index, 2, "--wait", 9, *code) for index in range(2))
-    if (lost, rest) == ("host", "pass"):
+    if lost == "host":
         first.ends_contested()
-    (first.settled() if lost == "host" else first).ends(0 if rest == "pass" else 3)
+    done = first.settled() if lost == "host" else first
+    done.ends(0)
+    assert any("A hang of its policy" in note for note in done.summary["notes"])

@@ -17,6 +17,8 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HANDED_BACK, HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
 from gridsieve.judge.timeline import tries
 
+_OUT_OF_STEP = 4  # each real end may be a round behind, and a kill may come as much too early
+
 
 class IsolationSpan(NamedTuple):
     """Rounds in which an observer held a subject hijacked."""
@@ -33,6 +35,7 @@ class Isolations(Progressing):
         self._graph = setting.graph
         self._scorecard = scorecard
         self._spells: list[list[IsolationSpan]] = [[] for _ in range(self._graph.edges)]
+        self._skips: list[tuple[int, int]] = []  # round and node, soon after an isolation
         self._back: set[Restart] = set()  # on a lost disk, and ok again since
         self._trusting: set[tuple[int, int]] = set()  # edge and round, when first ok after that
 
@@ -46,6 +49,11 @@ class Isolations(Progressing):
         isolated = chunk.held == HIJACKED
         if not isolated.any():
             return
+        if self._setting.case.live:
+            begun = (isolated & ~windows.previous(isolated, chunk.first > 0)).any(axis=1)
+            skipped = windows.lately(begun, HANDED_BACK)[:, None] & ~chunk.present
+            found = np.argwhere(skipped[chunk.new]).tolist()
+            self._skips += [(chunk.start + row, node) for row, node in found]
         flips = (isolated != windows.previous(isolated, False))[chunk.new]
         for cell in np.flatnonzero(flips).tolist():
             row, edge = divmod(cell, self._graph.edges)
@@ -203,7 +211,8 @@ class Isolations(Progressing):
         usable = joined[during]
         loss = timeline.loss[during, sent].max(initial=0, where=usable)
         flight = timeline.flight[during, sent].max(initial=0, where=usable)
-        delivery = int(tries(loss) + flight) + 1 + self._setting.start_up
+        delivery = int(tries(loss) + flight) + 1
+        delivery += self._hindered(link, joined, spell, delivery)
         restarts = [
             one
             for one in self._setting.faults.restarts
@@ -223,6 +232,20 @@ class Isolations(Progressing):
             ):
                 return heard
         return None
+
+    def _hindered(self, link: int, joined: Array, spell: IsolationSpan, delivery: int) -> int:
+        """The rounds that real processes may add to the delivery of an isolation.
+
+        On one host those are the ones that either end skipped. Between two, nothing records them.
+        """
+        setting, ends = self._setting, (self._graph.observer[link], self._graph.subject[link])
+        last = spell.start + delivery + setting.start_up
+        on_record = joined[self._timeline.during(spell.start, spell.start + delivery)].all()
+        on_record &= last <= spell.start + HANDED_BACK and not setting.is_between_hosts(link)
+        if not on_record:
+            return setting.start_up
+        skipped = sum(node in ends and spell.start <= at <= last for at, node in self._skips)
+        return min(skipped + _OUT_OF_STEP, setting.start_up)
 
     def _forgot(
         self, start: FirstRow, edge: int, witness: int, ok: int | None, deadline: int

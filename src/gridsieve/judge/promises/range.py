@@ -14,6 +14,7 @@ from gridsieve.judge.terms import (
     MENDING,
     NOTICE,
     OK,
+    SENSOR_FAULT,
     SIGMAS,
     TIMELY,
     Array,
@@ -207,7 +208,8 @@ class Range(Check):
         low, high = np.broadcast_arrays(*_over(sensed, WINDOW), estimates)[:2]
         # A fault that a node has not noticed reads like the truth.
         mending = self.timeline.mending[chunk.stretch]
-        for values in _sensed(chunk, what) if mending.any() else ():
+        for readings in _sensed(chunk, what) if mending.any() else ():
+            values = np.where(chunk.status == SENSOR_FAULT, np.nan, readings)
             least, most = np.where(mending, _over((values, values), WINDOW), np.nan)
             low, high = np.fmin(low, least), np.fmax(high, most)
 

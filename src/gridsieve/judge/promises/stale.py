@@ -13,6 +13,7 @@ from gridsieve.judge.terms import (
     HIJACKED,
     NOTICE,
     QUIET,
+    SENSOR_FAULT,
     STALE,
     SUSPECT,
     TIMELY,
@@ -138,12 +139,16 @@ class Stale(Check):
         clean = ~windows.lately(attacked, QUIET) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= chunk.started & chunk.loads.at_rest
         faulty = blamed == FAULTY
+        groundless = clean[:, None] | faulty | (inside & silent)
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
         # that says so may arrive after they have returned.
-        misled = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
-        plausible = windows.lately(misled, TIMELY)[:, graph.subject] & ~silent
-        groundless = clean[:, None] | (faulty & ~plausible) | (inside & silent)
-        late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
+        beset = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
+        misled = windows.lately(beset, TIMELY) & windows.lately(
+            chunk.status == SENSOR_FAULT, NOTICE
+        )
+        exceptions = [("misled", misled[:, graph.subject] & faulty & ~silent & ~clean[:, None])]
+        # A real link is late by a few rounds now and then, and nothing records that.
+        late = windows.lately(timeline.rough[chunk.stretch], NOTICE) | self.setting.case.live
         # A mark that had a ground when it was given must go once that is long over.
         kept = doubted & unexplained & clean[:, None] & chunk.active[:, graph.observer]
         closed = chunk.stated.line_closed
@@ -151,7 +156,7 @@ class Stale(Check):
         switched = windows.lately(switched, QUIET) & ~silent
         false = alarms & groundless & chunk.honest[:, graph.observer]
         bad = (false & ~switched | kept & chunk.honest[:, graph.observer]) & late
-        self.scorecard.sweep(chunk, "lateness is not blamed", bad, describe)
+        self.scorecard.sweep(chunk, "lateness is not blamed", bad, describe, exceptions)
 
         def describe_switching(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
@@ -159,7 +164,9 @@ class Stale(Check):
             words = f"it marked {subject} {verdict}, which is healthy, after a line was switched"
             return observer, words, subject
 
-        self.scorecard.sweep(chunk, "switching is not blamed", false & switched, describe_switching)
+        self.scorecard.sweep(
+            chunk, "switching is not blamed", false & switched, describe_switching, exceptions
+        )
 
     def _innocent(self, chunk: Chunk) -> Array:
         """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.

@@ -13,6 +13,7 @@ from gridsieve.control.neighbor import RECALLING, SYNCING
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering.history import History
 from gridsieve.gathering.outlines import Outlines
+from gridsieve.judge.words import ISOLATION
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log
 from gridsieve.runfolder import manifest
@@ -249,7 +250,7 @@ def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Ite
     if rounds:
         yield (
             f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
-            f"first in round {min(rounds)}."
+            f"first in round {min(rounds)}. {ISOLATION}"
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."

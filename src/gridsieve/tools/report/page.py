@@ -264,6 +264,8 @@ def _render(
         left_out=summary.left_out(verdict),
         rounds_covered=summary.rounds_covered,
         causes=words.CAUSES,
+        cause_names=words.CAUSE_NAMES,
+        margin_words=words.margin,
         incident_words=words.incident,
         percent=words.fraction,
         kwh=words.kwh,

@@ -1,0 +1,32 @@
+# A plant's loads are on record
+
+## The problem
+
+The judge found the loads of a user's plant from its currents. So whatever it could not explain by the voltage was a load, and a moving load widens `agreement`.
+The built-in plant with a ringing feeder broke `agreement`. Behind the plug-in's interface the same plant was `not_exercised`, and its incidents had the false cause `weak_lines`.
+A test showed that no better fit could help: a plant that rings and one whose load pulses left the very same tables.
+
+## The options
+
+| option | the ringing plant | a plant of 0.4 with a load of its own |
+|---|---|---|
+| Infer, as before | excused | judged rightly |
+| Trust the stated loads and those that the plant returns | `broken` | falsely `broken` at each step of that load |
+| The same, and any imbalance leaves the run open | inconclusive | inconclusive |
+| The same, and only an imbalance that lasts does (chosen) | `broken` | inconclusive, with the field to return |
+
+I ran the first, second and last. The manual's own example adds its pump by changing `inputs` in place. So the wrapper reads those lists again after the step, and such programs need no change.
+It records what the plant *adds*, which is exactly 0 for most, and packs to nothing.
+
+A capacitor cannot carry a current for 10 rounds without moving its voltage, and a load can. That tells a forgotten load from ringing, but only 10 rounds late, and `agreement` fails in the step's first round.
+So a new extreme of the imbalance is doubted too, for 50 rounds. Ringing repeats its extremes, and is judged from then on. An untold load of 3 rounds, of 30 in 60 and of 300 each give status 3.
+
+What is left: an untold load that pulses faster than that is `broken`. The verdict names the current that it took for a capacitor's.
+
+## The format
+
+A plant's row has no header, so its width follows from the scenario. The stored scenario says `own_loads = true`, and that of an older run does not. So old logs and folders need no conversion, and their imbalance is doubted in the same way.
+
+## A rig
+
+A rig's loads are known to nobody but whoever is at the bench, so they are still found from its readings.

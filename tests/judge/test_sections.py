@@ -1,0 +1,155 @@
+"""The verdict on an island that open lines have split."""
+
+import pytest
+from judge_rigs import broken, calm, event
+from judge_spoiling import fails, holds, rows
+from judge_streaming import streamed
+
+from gridsieve.cli.verdict import describe
+from gridsieve.judge.island import judge_island
+from gridsieve.scenario import events
+from gridsieve.tools import summary
+from gridsieve.tools.archive import Archive
+
+PORT, STBD = ["i/a", "i/b", "i/c"], ["i/d", "i/e", "i/f"]
+TIE = {"at": 220, "until": 700, "do": "line", "lines": [["i/port", "i/stbd"]]}
+LINKS_TOO = event(220, "cut", *PORT, until=700)
+HUT = TIE | {"lines": [["i/stbd", "i/hut"]]}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def may_split():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(events, "check_open_lines", lambda *_: None)
+        yield
+
+
+def ship(stbd_kw=80, **hut):
+    """Two switchboards without a controller, and a spur."""
+    boards = dict.fromkeys("abc", "port") | dict.fromkeys("def", "stbd")
+    buses = [{"name": name, "rating_kw": 50} for name in boards]
+    buses += [{"name": "port", "load_kw": 30}, {"name": "stbd", "load_kw": stbd_kw}]
+    ends = [*boards.items(), ("port", "stbd"), ("stbd", "hut")]
+    return {
+        "name": "i",
+        "buses": [*buses, {"name": "hut", "load_kw": 18} | hut],
+        "lines": [{"from": a, "to": b, "ohm": 0.01} for a, b in ends],
+        "links": [[a, b] for a in boards for b in boards if a < b],
+    }
+
+
+def sail(tmp_path, *faults, isle=None, **tables):
+    return calm(tmp_path / "run", *faults, rounds=960, isle=isle or ship(), **tables)
+
+
+@pytest.fixture(scope="module")
+def apart(tmp_path_factory, may_split):
+    return sail(tmp_path_factory.mktemp("sections"), TIE, LINKS_TOO)
+
+
+@pytest.fixture
+def run(apart, tmp_path):
+    return apart.copy(tmp_path / "run")
+
+
+def test_sections_may_differ_from_each_other(run):
+    holds(run)
+    shares = run.read("plant").query("round == 600").share
+    assert shares.max() - shares.min() > 0.4
+    (island,) = run.judge().islands
+    assert island.judged["agreement"] == pytest.approx((20 + 280 + 60) / 960)
+    assert not any(one.off_share_hours for one in island.energy.converters.values())
+    ((first, until, sections),) = [(one.round, one.until, one.sections) for one in island.splits]
+    assert (first, until, [one.dead for one in sections]) == (220, 700, [False, False])
+    assert sections[0].buses == [*PORT, "i/port"]
+
+
+@pytest.mark.parametrize("node", ["i/b", "i/f"])
+@pytest.mark.parametrize(
+    ("table", "column", "by", "clause"),
+    [
+        ("rounds", "est_share", 0.007, "share estimates apart"),
+        ("plant", "share", 0.06, "true shares apart"),
+        ("plant", "voltage", -0.046, "mean voltage off"),
+    ],
+)
+def test_but_each_must_be_right_by_itself(run, node, table, column, by, clause):
+    run.set(table, rows(node, 600), **{column: lambda old: old + by})
+    assert fails(run, "agreement", clause, also=["range"]).round == 600
+
+
+def test_opposite_errors_of_two_sections_do_not_cancel(run):
+    for nodes, by in ((PORT, 0.02), (STBD, -0.02)):
+        run.set("plant", f"node in {nodes} and round == 600", voltage=1 + by)
+    assert "in the section of i/a" in fails(run, "agreement", "mean voltage off").words
+
+
+def test_a_quiet_section_may_not_leave_its_limits_for_a_round(run):
+    run.set("buses", "bus == 'i/hut' and round == 600", voltage=0.9)
+    fails(run, "safe", "voltage off nominal")
+
+
+def test_a_node_that_is_down_excuses_only_its_own_section(run):
+    run.add_event(220, "crash", "i/a")
+    run.drop("rounds", "node == 'i/a' and round >= 220")
+    for node, is_broken in (("i/b", False), ("i/f", True)):
+        run.set("plant", rows(node, 600), share=lambda old: old + 0.06)
+        assert (("agreement", "true shares apart") in broken(run.judge())) == is_broken
+
+
+def test_switching_is_no_ground_for_a_mark(run):
+    run.mark(225, "i/a", "i/b", "suspect")
+    run.mark(230, "i/a", "i/b", "trusted")
+    fails(run, "stale", "switching is not blamed")
+
+
+def test_an_overload_excuses_only_its_own_section(tmp_path):
+    run = sail(tmp_path, TIE, LINKS_TOO, isle=ship(stbd_kw=150))
+    verdict = run.judge()
+    assert {(one.node, one.cause) for one in verdict.incidents if one.what == "share"} == {
+        (node, "overload") for node in STBD
+    }
+    assert [one.assumption for one in verdict.islands[0].assumptions_left] == ["load"]
+    assert verdict.promises["agreement"] == "held"
+    run.set("plant", rows("i/b", 600), share=lambda old: old + 0.06)
+    assert ("agreement", "true shares apart") in broken(run.judge())
+
+
+def test_a_policy_that_ignores_the_split_is_broken(tmp_path):
+    verdict = sail(tmp_path, TIE, control={"policy": "average"}).judge()
+    assert verdict.promises["agreement"] == "broken"
+    assert 420 <= verdict.findings["agreement"].violations[0].round < 700
+
+
+def test_a_dead_section_is_named_with_its_energy(tmp_path, capsys):
+    run = sail(tmp_path, HUT)
+    holds(run)
+    verdict = run.judge()
+    ((split, dead),) = verdict.dead_sections()
+    assert (split.round, split.until, dead.buses) == (220, 700, ["i/hut"])
+    assert dead.unserved_kwh == pytest.approx(18 * 4.8 / 3600)
+    named = "Dead: i/hut, with 0.0240 kWh not served"
+    assert summary.headline(verdict).endswith(named)
+    assert any(named in str(line) for line in describe(verdict, run.path).renderables)
+    assert verdict.harm.voltage_min > 0.95
+    (case,) = Archive(run.path).cases([])
+    assert streamed(case, 37) == judge_island(case)
+
+
+def test_a_dead_bus_must_not_be_too_high(tmp_path):
+    run = sail(tmp_path, HUT)
+    run.set("buses", "bus == 'i/hut' and 300 <= round < 330", voltage=1.2)
+    fails(run, "safe", "rounds with the voltage outside")
+
+
+def test_a_section_whose_battery_runs_empty_is_unsafe_and_not_dead(tmp_path):
+    isle = ship(rating_kw=50, capacity_kwh=0.03, initial_soc=0.9)
+    isle["links"] += [["hut", "d"], ["hut", "e"], ["hut", "f"]]
+    verdict = sail(tmp_path, HUT | {"at": 0}, isle=isle).judge()
+    assert (verdict.promises["safe"], verdict.dead_sections()) == ("broken", [])
+
+
+def test_and_so_is_a_whole_island_without_a_source(tmp_path):
+    verdict = sail(tmp_path, TIE, event(220, "trip", *PORT, *STBD, until=700)).judge()
+    assert (verdict.promises["safe"], verdict.dead_sections()) == ("broken", [])
+    assert "collapsed to 0 V" in verdict.findings["safe"].violations[0].words
