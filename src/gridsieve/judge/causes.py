@@ -5,6 +5,7 @@ from typing import Literal, get_args
 import numpy as np
 
 from gridsieve.judge import windows
+from gridsieve.judge.best_case import Way, best_case
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.load_flow import FULL, SectionFlow, flows
 from gridsieve.judge.terms import Array
@@ -29,8 +30,28 @@ def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array
         overload = np.where(is_short, lack, surplus) & can_move
         masks = np.broadcast_arrays(overload, held, unseen, flow.weak_lines[:, None], step[rows])
         own = np.select(masks, range(len(CAUSES)), -1)
-        found[rows] = np.where(flow.buses[:, : out.shape[1]], own, found[rows])
+        inside = flow.buses[:, : out.shape[1]]
+        sides: dict[Way, Array] = {1: is_short, -1: ~is_short}
+        for way, side in sides.items():
+            unexplained = out[rows - chunk.new.start] & inside & side & (own < 0)
+            if (wanted := unexplained.any(axis=1)).any():
+                forced = _forced(chunk, flow, wanted, way, what)
+                own[wanted] = np.where(unexplained[wanted], forced, own[wanted])
+        found[rows] = np.where(inside, own, found[rows])
     return found[chunk.new]
+
+
+def _forced(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way, what: str) -> Array:
+    """The cause of what no setpoints could have prevented, or -1.
+
+    A bus is forced out if it fails in the best case. A share is if any bus does, since to relieve
+    it the voltages would have to get worse still.
+    """
+    fails, spent = best_case(chunk, flow, wanted, way)
+    some_held = (flow.converters & ~flow.free)[wanted].any(axis=1)
+    names = [CAUSES.index(name) for name in ("overload", "held", "weak_lines")]
+    cause = np.select([spent, some_held], names[:2], names[2])[:, None]
+    return np.where(fails if what == "voltage" else fails.any(axis=1, keepdims=True), cause, -1)
 
 
 def _of_shares(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:

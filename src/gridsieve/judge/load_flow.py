@@ -57,6 +57,13 @@ class SectionFlow:
         self._free_kw = self.free * grid.rating_kw
 
     @cached_property
+    def setpoints(self) -> Array:
+        """Those of the stated droop lines that the converters were on."""
+        chunk, rows = self._chunk, self.rows
+        on_line = chunk.voltage[rows] + self._grid.sheet.droop * self._share
+        return np.where((chunk.at_floor | chunk.at_ceiling)[rows], chunk.followed[rows], on_line)
+
+    @cached_property
     def overload(self) -> Array:
         return np.asarray(np.logical_or(*self.overloads))
 
@@ -108,10 +115,7 @@ class SectionFlow:
         Their own currents move their buses, so the shares are found by the secant method
         (Barzilai and Borwein's steps), within their limits.
         """
-        chunk, rows = self._chunk, self.rows
-        droop, voltage = self._grid.sheet.droop, chunk.voltage[rows]
-        limited = (chunk.at_floor | chunk.at_ceiling)[rows]
-        setpoint = np.where(limited, chunk.followed[rows], voltage + droop * self._share)
+        droop, setpoint, rows = self._grid.sheet.droop, self.setpoints, self.rows
         others = self.converters & ~self.free
 
         def wanting(flow: LoadFlow, share: Array) -> Array:

@@ -1,0 +1,101 @@
+"""The highest and the lowest voltages that any setpoints could give a section.
+
+Raising a setpoint raises every voltage. So one load flow gives the highest of all buses at once:
+each free converter holds its bus at the upper limit, or gives all that it may. If a bus is too low
+even then, no controller could have kept the grid safe. The lowest voltages are the mirror image.
+"""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.grid import LOWEST_VOLTAGE
+from gridsieve.judge.load_flow import SectionFlow
+from gridsieve.judge.terms import Array
+
+Way = Literal[1, -1]  # up, or down
+
+_STIFF = 1e-4  # the droop of a converter that holds its bus
+_LEAK = 1e-3  # ratings per unit of a pass's change, so that a grid without a source has a solution
+_PASSES = 30
+_AT_REST = 1e-5
+_CELLS = 1 << 21  # in the matrices that are solved together
+
+
+class BestCase(NamedTuple):
+    """A row for each of the rounds that were asked about."""
+
+    fails: Array  # by bus: whether it is beyond the other limit even so
+    spent: Array  # whether all free converters do all that they may
+
+
+class _Sources(NamedTuple):
+    """By round and node. Each gives ``(setpoint - voltage) / droop``, within its limits."""
+
+    setpoint: Array
+    droop: Array
+    floor: Array
+    ceiling: Array
+    rating_kw: Array
+
+
+def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestCase:
+    """``wanted`` picks some of the flow's rounds. Free converters keep their sensors' slack."""
+    settings, grid, rows = chunk.setting.case.settings, chunk.setting.grid, flow.rows[wanted]
+    now, sheet, free = chunk.loads.conditions, grid.sheet, flow.free[wanted]
+    other_limit, own_limit = settings.limits.voltage[::way]
+    floor, ceiling = now.min_share[rows], now.max_share[rows]
+    most = settings.limits.share * (1 - sheet.current_error)
+    if way > 0:
+        ceiling = np.where(free, most.clip(floor, ceiling), ceiling)
+        floor = np.where(free, -np.inf, floor)  # or its own bus would be too high
+    else:
+        floor = np.where(free, (-most).clip(floor, ceiling), floor)
+        ceiling = np.where(free, np.inf, ceiling)
+    sources = _Sources(
+        setpoint=np.where(free, own_limit - way * sheet.voltage_error, flow.setpoints[wanted]),
+        droop=np.where(free, _STIFF, sheet.droop),
+        floor=floor,
+        ceiling=ceiling,
+        rating_kw=flow.converters[wanted] * grid.rating_kw,
+    )
+    buses = flow.buses[wanted]
+    loads_kw = np.array([kw[rows] * buses for kw in now[:3]])
+    voltage = np.empty(buses.shape)
+    wirings, wiring = np.unique(now.line_closed[rows], axis=0, return_inverse=True)
+    for number, closed in enumerate(wirings):
+        lines, same = grid.laplacian(closed), np.flatnonzero(wiring.ravel() == number)
+        for part in np.array_split(same, 1 + len(same) * lines.size // _CELLS):
+            own = _Sources(*(values[part] for values in sources))
+            voltage[part] = _solve(lines, loads_kw[:, part], own, own_limit, grid.smallest_kw)
+    unsure = settings.sensors.line_error * np.abs(voltage - own_limit)
+    fails = (way * (voltage - other_limit) < unsure) & buses & grid.is_bus
+    holding = way * (voltage[:, : free.shape[1]] - sources.setpoint) > -2 * _STIFF
+    return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
+
+
+def _solve(lines: Array, loads_kw: Array, sources: _Sources, start: float, base_kw: float) -> Array:
+    """By round and bus. Each pass takes the sources' limits and the loads' power from the last."""
+    power, current, resistance = loads_kw
+    size, diagonal = sources.droop.shape[1], np.arange(len(lines))
+    voltage, moving = np.full(power.shape, start), np.arange(len(power))
+    for number in range(_PASSES):
+        setpoint, droop, floor, ceiling, rating_kw = (values[moving] for values in sources)
+        at = voltage[moving]
+        asked = (setpoint - at[:, :size]) / droop
+        on_line = (floor < ceiling) & ((number == 0) | (asked >= floor) & (asked <= ceiling))
+        shunt_kw = resistance[moving] + _LEAK * base_kw
+        fed_kw = _LEAK * base_kw * at - power[moving] / at - current[moving]
+        shunt_kw[:, :size] += np.where(on_line, rating_kw / droop, 0)
+        fed_kw[:, :size] += rating_kw * np.where(
+            on_line, setpoint / droop, asked.clip(floor, ceiling)
+        )
+        system = np.repeat(lines[None], len(moving), axis=0)
+        system[:, diagonal, diagonal] += shunt_kw
+        found = np.linalg.solve(system, np.nan_to_num(fed_kw)[..., None])[..., 0]
+        voltage[moving] = found.clip(LOWEST_VOLTAGE, 2 - LOWEST_VOLTAGE)
+        if not len(moving := moving[np.abs(voltage[moving] - at).max(axis=1) > _AT_REST]):
+            break
+    voltage[moving] = np.nan  # what has not settled proves nothing
+    return voltage
