@@ -279,6 +279,7 @@ def test_a_chunks_history_knows_what_a_restarted_node_has_said(tmp_path, monkeyp
 @pytest.mark.parametrize(("estimate", "status"), [(0.7, "held"), (0.9, "broken"), (0.2, "broken")])
 def test_a_mended_node_may_follow_only_what_its_sensor_read(tmp_path, estimate, status):
     run = calm(tmp_path / "run", sensor(250, "current", until=300))
+    run.set("rounds", "node == 'i/0' and round == 280", status="ok")  # it has not noticed
     run.set("rounds", "node == 'i/0' and round == 330", est_share=estimate)
     assert run.judge().promises["range"] == status
 

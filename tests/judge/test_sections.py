@@ -7,7 +7,6 @@ from judge_streaming import streamed
 
 from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
-from gridsieve.scenario import events
 from gridsieve.tools import summary
 from gridsieve.tools.archive import Archive
 
@@ -15,13 +14,6 @@ PORT, STBD = ["i/a", "i/b", "i/c"], ["i/d", "i/e", "i/f"]
 TIE = {"at": 220, "until": 700, "do": "line", "lines": [["i/port", "i/stbd"]]}
 LINKS_TOO = event(220, "cut", *PORT, until=700)
 HUT = TIE | {"lines": [["i/stbd", "i/hut"]]}
-
-
-@pytest.fixture(scope="module", autouse=True)
-def may_split():
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(events, "check_open_lines", lambda *_: None)
-        yield
 
 
 def ship(stbd_kw=80, **hut):
@@ -43,7 +35,7 @@ def sail(tmp_path, *faults, isle=None, **tables):
 
 
 @pytest.fixture(scope="module")
-def apart(tmp_path_factory, may_split):
+def apart(tmp_path_factory):
     return sail(tmp_path_factory.mktemp("sections"), TIE, LINKS_TOO)
 
 
@@ -153,3 +145,63 @@ def test_and_so_is_a_whole_island_without_a_source(tmp_path):
     verdict = sail(tmp_path, TIE, event(220, "trip", *PORT, *STBD, until=700)).judge()
     assert (verdict.promises["safe"], verdict.dead_sections()) == ("broken", [])
     assert "collapsed to 0 V" in verdict.findings["safe"].violations[0].words
+
+
+def lies(claim, *nodes, at=100):
+    return event(at, "hijack", *nodes, attack="breaker", options={"claim": claim})
+
+
+def left(verdict):
+    return {one.assumption for one in verdict.islands[0].assumptions_left}
+
+
+@pytest.mark.parametrize(
+    "trouble",
+    [
+        [],
+        [lies("hide", "i/d")],
+        [lies("feign", "i/d")],
+        [event(100, "sensor", "i/d", sensor="contact", fault="stuck")],
+        [event(100, "hijack", "i/d", attack="constant", share=0.0)],
+    ],
+)
+def test_the_controller_holds_through_a_split_with_its_links_up(tmp_path, trouble):
+    run = sail(tmp_path, TIE, *trouble)
+    holds(run)
+    verdict = run.judge()
+    assert (left(verdict), verdict.false_alarms) == (set(), 0)
+    assert verdict.judged["agreement"] > 0.35
+
+
+def test_a_controller_that_believes_one_liar_about_a_breaker_is_broken(tmp_path):
+    """It has one watcher, and the scenario that is judged says that it had six."""
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d"]
+    run = sail(tmp_path, TIE, lies("hide", "i/d"), isle=isle)
+    assert "watchers" in left(run.judge()) and run.judge().promises["agreement"] != "broken"
+    run.plan(lambda plan: setattr(plan.islands[0].lines[6], "watchers", None))
+    assert left(run.judge()) == set() and run.judge().promises["agreement"] == "broken"
+
+
+def test_a_section_is_outvoted_by_itself(tmp_path):
+    liars = event(100, "hijack", "i/d", "i/e", attack="constant", share=0.0)
+    run = sail(tmp_path, TIE, liars, control={"f": 2})
+    assert left(run.judge()) == {"section_minority"}
+    run.set("plant", rows("i/b", 600), share=lambda old: old + 0.06)
+    fails(run, "agreement", "true shares apart")
+
+
+def test_the_nodes_of_a_dead_section_must_be_dark(tmp_path):
+    run = sail(tmp_path, TIE, event(220, "trip", *STBD, until=700))
+    holds(run)
+    assert [one.buses[:3] for _, one in run.judge().dead_sections()] == [STBD]
+    run.set("rounds", rows("i/e", 600), status="ok", est_voltage=0.0, est_share=0.0)
+    fails(run, "agreement", "a node in a dead section is dark")
+
+
+def test_a_contact_that_shows_a_loaded_line_open_must_be_named(tmp_path):
+    run = sail(tmp_path, event(300, "sensor", "i/d", sensor="contact", fault="dead"))
+    holds(run)
+    assert run.judge().promises["caught"] == "held"
+    run.set("verdicts", "subject == 'i/d' and verdict == 'faulty'", verdict="suspect")
+    fails(run, "caught", "rounds until a sensor is faulty")

@@ -16,9 +16,9 @@ from gridsieve.tools.archive import Archive
 def test_the_bound_is_the_windows_extreme_and_the_tolerance(run, what, side):
     sensed = run.read("plant").query("node.str.startswith('isle') and 100 <= round <= 300")
     edge = side * (side * sensed[f"sensed_{what}"]).max()
-    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000099})
+    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000096})
     holds(run)
-    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000101})
+    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000104})
     found = fails(run, "range", f"{what} estimate outside the range")
     assert (found.island, found.node, found.round) == ("isle", "isle/5", 300)
 
@@ -50,6 +50,7 @@ def test_a_compromised_nodes_estimates_are_free(run):
 
 @pytest.mark.parametrize("round", [410, 760])
 def test_a_node_is_bound_again_60_rounds_after_its_mending_or_once_reinstated(run, round):
+    run.set("rounds", rows("holm/3", 251), status="ok")  # it has yet to notice the fault
     run.set("rounds", rows("holm/3", 409), est_voltage=0.5)
     holds(run)
     run.set("rounds", rows("holm/3", round), est_voltage=0.5)

@@ -105,6 +105,8 @@ def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still,
     still.add_event(620, "reinstate", "i/0", "i/2")
     still.mark(round, "i/3", "i/1", "faulty")
     still.mark(round + 1, "i/3", "i/1", "trusted")
+    assert still.judge().promises["stale"] == "broken"
+    still.set("rounds", f"node == 'i/1' and round == {round - 2}", status="sensor_fault")
     assert still.judge().promises["stale"] == ("broken" if blamed else "held")
 
 

@@ -176,6 +176,22 @@ def looks_idle(isle: Island, j: int) -> np.ndarray | bool:
     return (sheet["current_noise"] <= half) & (np.minimum(abs(share), shown) <= half)
 
 
+def contacts_caught(isle: Island) -> Iterator[str]:
+    """A dead contact on a converter's only line, while that converter gives much."""
+    for fault in isle.of("sensor"):
+        j, span = fault["i"], slice(fault["round"], fault["until"])
+        if (fault["spec"]["sensor"], fault["kind"]) != ("contact", "dead"):
+            continue
+        flows = np.zeros(isle.rounds, bool)
+        flows[span] = (isle.column["share"][:, j] * isle.grid.rating[j] - isle.grid.load[:, j])[
+            span
+        ] > 0.25 * isle.grid.rating[j]
+        flows &= isle.assumed & (np.sum(np.array(isle.grid.ends) == j) == 1)
+        due = ~lately(~(flows[:, None] & isle.connects[:, j] & isle.healthy), 70)
+        if (due & (isle.holds[:, :, j] < FAULTY))[70:].any():
+            yield f"the contact of {fault['node']} is not faulty"
+
+
 def sensor_caught(isle: Island, j: int, sensor: str) -> Iterator[str]:
     """The rounds in which it is far off add up, over any gaps of up to 50 in its faults."""
     name = "voltage" if sensor == "voltage" else "share"
@@ -244,8 +260,9 @@ def caught(isle: Island) -> Iterator[str]:
     isolates = np.diff(isle.holds == HIJACKED, axis=0, prepend=False) & (isle.holds == HIJACKED)
     wrong = isolates & isle.honest[:, :, None] & (~isle.honest & ~proven)[:, None]
     yield from first(isle, wrong, "hijacked for its readings alone")
+    yield from contacts_caught(isle)
     for j, sensor in sorted({(one["i"], one["spec"]["sensor"]) for one in isle.of("sensor")}):
-        yield from sensor_caught(isle, j, sensor) if sensor != "line" else ()
+        yield from sensor_caught(isle, j, sensor) if sensor in ("voltage", "current") else ()
     for j in range(len(isle.nodes)):
         yield from island_leaves_out(isle, j)
         for start, stop in spans(isle.healthy[:, j]):

@@ -174,7 +174,7 @@ class Grid:
 
     def drawn(self, voltage) -> np.ndarray:
         """The loads' currents by round and bus, at these voltages."""
-        return self.parts[0] / voltage + self.parts[1] + self.parts[2] * voltage
+        return self.parts[0] / np.maximum(voltage, 1e-9) + self.parts[1] + self.parts[2] * voltage
 
     @property
     def moving(self) -> np.ndarray:

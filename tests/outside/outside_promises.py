@@ -25,7 +25,7 @@ from outside_grid import window
 from outside_masks import FAR, first, spread, stirs, tries
 from scipy.sparse.csgraph import shortest_path
 
-ACCUSE_NOBODY = {*PLAIN_LIES, "forge", "stealth", "probe", "spoof", *DRIVES}
+ACCUSE_NOBODY = {*PLAIN_LIES, "forge", "stealth", "probe", "spoof", "breaker", *DRIVES}
 
 
 def news(isle: Island, back: int) -> np.ndarray:

@@ -185,3 +185,21 @@ KEEPERS = {
 for label, fault in KEEPERS.items():
     events = LIAR, fault, event("crash", [1], until=BACK, disk="empty")
     add(f"beyond-keeper-{label}", *events, island=written(band(3, 1), LOADS[:3]), network={})
+
+# Nodes 0 to 2 feed the switchboard 6, and nodes 3 to 5 feed 7, which has the spur 8.
+FEEDERS = [(node, 6 + node // 3) for node in range(6)]
+SHIP = written(
+    band(6, 1, 2, 3), [0] * 6 + [30, 80, 15], [50] * 6 + [0] * 3, [*FEEDERS, (6, 7), (7, 8)], 0.01
+)
+TIE = {"at": 300, "until": 680, "do": "line", "lines": [["w/6", "w/7"]]}
+SPLITS = {
+    "liar": [LIAR],
+    "links-too": [event("cut", [0, 1, 2], until=680)],
+    "hidden": [event("hijack", [3], 250, attack="breaker", options={"claim": "hide"})],
+    "dead-contact": [event("sensor", [3], 50, sensor="contact", fault="dead")],
+    "dead-spur": [TIE | {"lines": [["w/7", "w/8"]]}],
+    "dead-board": [event("trip", [3, 4, 5], until=680)],
+}
+for label, events in SPLITS.items():
+    add(f"split-{label}", TIE, *events, island=SHIP)
+add("split-dynamics", TIE, LIAR, island=SHIP | {"dynamics": True})

@@ -67,19 +67,37 @@ UNTRUE = {  # the column, its table, its rows, what they become, and the complai
 }
 
 
-@pytest.mark.parametrize("spoil", SPOILS)
-def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
-    name, rows, values = SPOILS[spoil]
-
+def both_notice(shell, folder, promise, name, rows, values):
     def change(frame):
         frame.loc[frame.eval(rows), list(values)] = list(values.values())
         return frame
 
-    folder, promise = shutil.copytree(sound, shell.folder / "run"), spoil.split()[0]
     rewrite(folder, name, change)
     assert any(text.startswith(f"{promise} (called held)") for text in check(folder, 0))
     verdict = json.loads(shell("verify", "run", "--json", expect=1).stdout)
     assert verdict["promises"][promise] == "broken"
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
+def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
+    folder = shutil.copytree(sound, shell.folder / "run")
+    both_notice(shell, folder, spoil.split()[0], *SPOILS[spoil])
+
+
+SPLIT_SPOILS = {  # the scenario, and the rest as above
+    "agreement": ("split-liar", "plant", "round == 600 and node == 'w/4'", {"share": 0.7}),
+    "agreement lit": ("split-dead-board", "rounds", "status == 'dark'", {"status": "ok"}),
+    "caught": ("split-dead-contact", "verdicts", "verdict == 'faulty'", {"verdict": "suspect"}),
+    "safe": ("split-dead-spur", "buses", "round == 600 and bus == 'w/7'", {"voltage": 0.9}),
+}
+
+
+@pytest.mark.parametrize("spoil", SPLIT_SPOILS)
+def test_and_one_of_a_split_island(shell, spoil):
+    scenario, *spoiled = SPLIT_SPOILS[spoil]
+    with running(shell, scenario, *VIRTUAL) as run:
+        assert run.wrong() == []
+    both_notice(shell, run.path, spoil.split()[0], *spoiled)
 
 
 @pytest.mark.parametrize(("rounds", "status"), [(20, "held"), (21, "broken")])

@@ -32,7 +32,7 @@ def test_and_under_false_data_on_any_channel(tmp_path, seed):
 
 
 @pytest.mark.parametrize("policy", ["average", "trim", "threshold"])
-@pytest.mark.parametrize("name", ["prism-constant", "every-kind"])
+@pytest.mark.parametrize("name", ["prism-constant", "every-kind", "split-liar"])
 def test_a_baseline_is_broken_and_gets_the_same_verdict_from_outside(shell, name, policy):
     with running(shell, name, *VIRTUAL, "--policy", policy) as run:
         assert run.wrong(must_hold=False) == []

@@ -28,7 +28,6 @@ def line(a, b, at=10, **keys):
     "events, message",
     [
         ([line(1, 3)], "no line joins 'h/1' and 'h/3'"),
-        ([line(1, 2, until=21), line("p", 3, at=20)], r"event\[1\].lines: .*split.*round 20"),
         ([{"at": 1, "do": "line", "nodes": ["h/1"]}], "has no nodes; give lines"),
         ([{"at": 1, "do": "trip", "nodes": ["h/p"]}], "has no converter"),
         ([{"at": 1, "do": "limit", "nodes": ["h/1"]}], "needs max_kw or min_kw"),
@@ -56,7 +55,7 @@ def test_lines_may_be_open_one_after_the_other():
         '{do = "load", nodes = ["h/9"], scale = 2}',
         '{do = "hijack", nodes = ["h/1"], attack = "constant"}',
         '{do = "trip", nodes = ["h/1"], untill = 90}',
-        '{do = "line", lines = [["h/3", "h/p"]]}',
+        '{do = "line", lines = [["h/3", "h/1"]]}',
         '{do = "pause", island = "h", count = 4}',
     ],
 )

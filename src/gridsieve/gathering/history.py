@@ -32,7 +32,7 @@ from gridsieve.records.segment import (
     Start,
 )
 from gridsieve.runfolder.series import Span
-from gridsieve.scenario.events import check_open_lines, check_reinstatements
+from gridsieve.scenario.events import check_reinstatements
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.system.rounds import NEVER
@@ -276,10 +276,8 @@ class History:
         """Two events have one counter if each was checked without knowledge of the other."""
         counts = Counter(one.id.counter for one in self.injected)
         if rounds := [one.event.at for one in self.injected if counts[one.id.counter] > 1]:
-            islands, place = {one.name: one for one in scenario.islands}, Place("", "event")
             try:
-                check_reinstatements(scenario.events, place)
-                check_open_lines(scenario.events, islands, place)
+                check_reinstatements(scenario.events, Place("", "event"))
             except InputError as error:
                 self._failures.append(f"events that were injected on two hosts conflict: {error}")
                 self._unlisted_rounds.append(min(rounds))

@@ -14,6 +14,7 @@ _RESTS_ON = {
     "neighbors": ["range", "agreement", "caught"],
     "minority": ["agreement", "caught"],
     "section_minority": ["agreement"],
+    "watchers": ["agreement"],
     "healthy_majority": ["range"],
     "size": ["agreement"],
     "span": ["agreement"],
@@ -23,6 +24,7 @@ _RESTS_ON = {
 _WORDS = {
     "load": f"its load is over {LOADING} of what its converters can give or take",
     "section_minority": "in one of its sections, half or more of the nodes are compromised",
+    "watchers": "some of its nodes hear too few healthy watchers of a breaker",
     "plant_rows": "the plant's rows are missing",
 }
 

@@ -64,6 +64,7 @@ class Faults:
       dormant                     it has been stopped for a whole window of `range`
       slanders                    hijacked by an attack that may accuse an honest node
       unconfined                  hijacked by a plug-in, which may use other liars' keys
+      miscounts                   its word on a breaker may be false
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
       queued                      measured by an older release: it was away, waiting for a core
@@ -155,6 +156,8 @@ class Faults:
 
     def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
+        if event.attack == "breaker" or event.sensor == "contact":
+            self._add("miscounts", start, until, node)
         match event.do:
             case "hijack":
                 self._add("hijacked", start, self.cleaned(node, hit), node)

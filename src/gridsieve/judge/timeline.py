@@ -44,6 +44,7 @@ class Timeline(Stretches):
         self.healthy = self.honest & self.sensing
         self.ordered = self._any("ordered", graph.size)
         self.cleaned = self._any("cleaned", graph.size)
+        self.miscounts = self._any("miscounts", graph.size)
         self.slanders = self._any("slanders", graph.size)
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)

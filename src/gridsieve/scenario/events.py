@@ -1,7 +1,6 @@
 """The ``[[event]]`` tables of a file: which keys each kind takes, and whom it may name."""
 
 import os
-from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -190,26 +189,6 @@ def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> No
                 f"no line joins {a!r} and {b!r}; {a!r} has lines to {', '.join(wired) or 'none'}"
             )
             raise here.error(cause)
-
-
-def check_open_lines(events: list[Event], by_name: Mapping[str, Island], place: Place) -> None:
-    """Refuse the line event that, with the others in force, splits an island's wires."""
-    edges = sorted(
-        (round, step, number)
-        for number, event in enumerate(events)
-        for round, step in ((event.at, 1), (event.until, -1))
-        if event.lines and round is not None
-    )
-    opened: defaultdict[str, Counter[frozenset[str]]] = defaultdict(Counter)
-    for round, step, number in edges:
-        for a, b in events[number].lines:
-            name, _, start = a.partition("/")
-            opened[name][frozenset((start, b.partition("/")[2]))] += step
-            if step > 0 and (apart := islands.apart(by_name[name], +opened[name])):
-                raise (place / number / "lines").error(
-                    f"this would split island {name!r} in round {round}: with the lines that "
-                    f"are open then, nothing connects {apart[0]!r} to {apart[1]!r}"
-                )
 
 
 def check_reinstatements(events: list[Event], place: Place) -> None:

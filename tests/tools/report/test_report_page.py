@@ -33,7 +33,8 @@ def test_the_page_opens_with_the_verdict_and_the_troubled_island(attacked):
     for isolation in explain(attacked.folder, LIAR).isolations:
         assert isolation.words[0] in page
     judged = re.findall(r"Judged in <b>(\d+)%", page)
-    assert judged == [str(int(100 * part + 1e-9)) for part in attacked.verdict.judged.values()]
+    tested = [name for name, found in attacked.verdict.promises.items() if found != "not_exercised"]
+    assert judged == [str(int(100 * attacked.verdict.judged[name] + 1e-9)) for name in tested]
 
 
 def test_incidents_and_liars_are_given_in_real_units(tmp_path):

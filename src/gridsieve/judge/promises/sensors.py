@@ -14,6 +14,7 @@ from gridsieve.judge.terms import (
     HIJACKED,
     PHYSICS,
     SHARE_OFF,
+    SIGMAS,
     TIMELY,
     TRUSTED,
     VERDICT_NAMES,
@@ -21,6 +22,7 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.scenario import sheets
+from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Event
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 from gridsieve.system.caching import cached_property
@@ -43,7 +45,7 @@ class BrokenSensors:
     def see(self, chunk: Chunk) -> int:
         """Returns in how many of the new rounds a mark was owed."""
         owed_rounds = 0
-        for sensor in ("voltage", "current"):
+        for sensor in ("voltage", "current", "contact"):
             if hits := [
                 (node, hit)
                 for node, hit in self._hits
@@ -61,6 +63,7 @@ class BrokenSensors:
         graph, held, bound = self._setting.graph, chunk.held, self._bound[chunk.stretch]
         broken, off, glaring = self._faults(chunk, hits)
         limited = (chunk.at_floor | chunk.at_ceiling) & self._setting.grid.is_converter
+        limited &= sensor != "contact"
         limited |= chunk.sections.of_nodes(chunk.sections.dead)  # no physics checks a meter there
         counts = bound & chunk.in_touch & ~limited[:, graph.subject]
         named = held & (FAULTY | HIJACKED) != 0
@@ -114,11 +117,38 @@ class BrokenSensors:
         found = np.zeros((3, *chunk.present.shape), bool)
         for node, hit in hits:
             lasts = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
-            far = lasts & self._far_off(chunk, node, hit.event)
-            glaring = far & np.logical_not(self._looks_mended(chunk, node, hit.event))
+            if hit.event.sensor == "contact":
+                far = glaring = lasts & self._open_under_load(chunk, node, hit)
+            else:
+                far = lasts & self._far_off(chunk, node, hit.event)
+                glaring = far & np.logical_not(self._looks_mended(chunk, node, hit.event))
             found[:, :, node] |= np.array([lasts, far, glaring])
         result: Array = (found & chunk.honest)[:, :, self._setting.graph.subject]
         return result
+
+    def _open_under_load(self, chunk: Chunk, node: int, hit: CaseHit) -> Array:
+        """When a contact has shown a line at the node's own bus open, which surely carries current.
+
+        Any other false contact contradicts only the word of other nodes.
+        """
+        case, grid, sheet = self._setting.case, self._setting.grid, self._sheets[node]
+        watched = [one.lines for one in grid.breakers if node in one.watchers]
+        if hit.event.fault == "stuck":
+            read = max(hit.start - 1, 0)
+            (closed,) = conditions(
+                case.settings, case.island, read, read + 1, case.late
+            ).line_closed
+            watched = [lines for lines in watched if not closed[list(lines)].all()]
+        lines = np.intersect1d(grid.lines_at(node), [line for one in watched for line in one])
+        flow_kw = grid.least_flows(chunk.bus_voltage, chunk.stated.line_closed)[
+            :, lines.astype(int)
+        ]
+        hidden = SHARE_OFF + 2 * SIGMAS * sheet.current_noise + sheet.current_step
+        flows = np.asarray((flow_kw > hidden * case.island.base_kw[node]).any(axis=1))
+        for other, fault in self._hits:
+            if other == node and fault is not hit and fault.event.sensor in ("line", "contact"):
+                flows &= (chunk.rounds < fault.start) | (chunk.rounds >= fault.until)
+        return windows.streak(flows) > TIMELY
 
     def _far_off(self, chunk: Chunk, node: int, event: Event) -> Array:
         share_off = SHARE_OFF + _PER_DROOP_ERROR * self._sheets[node].droop_error

@@ -1,0 +1,68 @@
+"""An incident that no setpoints could have prevented has a cause."""
+
+import numpy as np
+import pytest
+from judge_rigs import calm, event, island
+from scipy.optimize import linprog
+
+from gridsieve.judge import causes, chunks
+from gridsieve.judge.best_case import best_case
+from gridsieve.judge.load_flow import flows
+from gridsieve.judge.setting import Setting
+from gridsieve.tools.archive import Archive
+
+EXACT = {"voltage_error": 0, "current_error": 0, "line_error": 0}
+
+
+def frozen_pair(path, scale):
+    """Two of four converters stop at a light load, and can give only what their droop asks."""
+    isle = island("i", 4, load_kw=0) | {"droop": 0.1}
+    isle["buses"] = [{"name": str(at), "rating_kw": 50, "load_a": 26.3} for at in range(4)]
+    isle["buses"].append({"name": "far", "load_a": 1})
+    isle["lines"].append({"from": "0", "to": "far", "ohm": 0.03})
+    step = event(210, "load", *(f"i/{at}" for at in range(4)), scale=scale)
+    faults = event(150, "crash", "i/1", "i/3"), step
+    tables = {"sensors": EXACT, "converters": {"droop_error": 0}}
+    return calm(path, *faults, rounds=330, isle=isle, **tables)
+
+
+def has_safe_setpoints(chunk):
+    """In its last round, by a linear program over the voltages and the converters' shares."""
+    grid, now = chunk.setting.grid, chunk.stated
+    balance = np.hstack([grid.laplacian(now.line_closed[-1]), -50 * np.eye(5, 4)])
+    frozen = np.hstack([np.eye(4, 5), 0.1 * np.eye(4)])[[1, 3]]
+    wanted = np.r_[-now.current_kw[-1], chunk.followed[-1, [1, 3]]]
+    bounds = [(0.95, 1.05)] * 5 + [(-1, 1)] * 4
+    return linprog(
+        np.zeros(9), A_eq=np.vstack([balance, frozen]), b_eq=wanted, bounds=bounds
+    ).success
+
+
+@pytest.mark.parametrize(
+    ("scale", "is_possible"), [(3.0, True), (4.0, True), (4.3, False), (6, False)]
+)
+def test_it_agrees_with_a_linear_program(tmp_path, scale, is_possible):
+    (case,) = Archive(frozen_pair(tmp_path / "run", scale).path).cases([])
+    (chunk,) = chunks.read(Setting(case))
+    (flow,) = flows(chunk, np.array([329]))
+    fails = best_case(chunk, flow, np.array([True]), 1).fails.any()
+    assert has_safe_setpoints(chunk) == (not fails) == is_possible
+    assert not best_case(chunk, flow, np.array([True]), -1).fails.any()
+
+
+@pytest.mark.parametrize(("scale", "cause"), [(3.0, None), (4.3, "overload")])
+def test_a_sag_that_hides_an_overload_has_that_cause(tmp_path, monkeypatch, scale, cause):
+    """The deeper the sag, the more the frozen converters give, and the less is left to the rest."""
+    run = frozen_pair(tmp_path / "run", scale)
+    run.set("plant", "round >= 250", voltage=0.92, share=0.9)
+    run.set("plant", "round >= 250 and node in ['i/1', 'i/3']", share=0.99)
+    run.set("buses", "round >= 250", voltage=0.92)
+
+    def found():
+        return next(
+            one for one in run.judge().incidents if one.node == "i/far" and one.breaks
+        ).cause
+
+    assert found() == cause
+    monkeypatch.setattr(causes, "_forced", lambda *_: -1)
+    assert found() is None
