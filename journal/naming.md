@@ -1,6 +1,6 @@
 # Naming a liar that leaves no proof
 
-[A later entry](self-doubt.md) narrows the check of a node's own voltage against its lines.
+The rows of `spoof` measure [a flaw of that attack](consistent-lies.md). [A later entry](self-doubt.md) narrows the check of a node's own voltage against its lines.
 
 ## The problem
 

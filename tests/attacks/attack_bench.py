@@ -50,14 +50,15 @@ class Bench:
         self.plant.step(round)
         for index, controller in enumerate(self.controllers):
             sample, malware = self.plant.sample(index), self.malware[index]
-            output = controller.step(round, sample, malware.hear(round, inboxes[index]))
+            heard = malware.hear(round, inboxes[index])
+            output = controller.step(round, malware.sense(round, sample), heard)
             sent, setpoint = malware.intercept(round, sample, inboxes[index], output)
             if sent is None:
                 sent = [(slot, each, NO_LIE) for slot, each in enumerate(output.datagrams)]
             for slot, datagram, _ in sent:
                 self.inboxes[controller.site.neighbors[slot]].append(datagram)
             if index == LIAR:
-                self.true, self.sent = output.datagrams, sent
+                self.true, self.sent, self.sample = output.datagrams, sent, sample
             self.plant.setpoints[index] = setpoint
             changes = list(output.changes)
             while output.commit is not None:

@@ -8,12 +8,13 @@ from gridsieve import api
 from gridsieve.tools.fuzz.trial import attempt
 
 WILD = f"{Path(__file__).with_name('wild_attack.py')}:Wild"
+SECOND = f"{Path(__file__).with_name('second_controller.py')}:Second"
 THIN, FEEDER = {"degree": 3}, {"wiring": "radial", "passive": 2}
 
 
-def spoof(share=None, voltage=None, **options):
+def second(share=None, voltage=None, **options):
     lies = {key: lie for key, lie in (("share", share), ("voltage", voltage)) if lie is not None}
-    return {"attack": "spoof", "options": options} | lies
+    return {"attack": SECOND, "options": options} | lies
 
 
 def signs(tactic, flip=None, **options):
@@ -52,18 +53,18 @@ ABREAST = "skerry-15", {}, (13, 14, 15)
 THREE = "skerry-1", {}, (3, 10, 11)
 FIVE = "voe-0", FEEDER, (0, 1, 3, 14, 15)
 CASES = {
-    "hide": (*CUT, spoof(1.0, relay=False), 1200, 1.25),
+    "hide": (*CUT, second(1.0, relay=False), 1200, 1.25),
     "hide, signed only": (*CUT, signs({"share": 1.0, "relay": "none"}), 1200, 1.25),
-    "late": (*ONE, spoof(0.33, late=29), 800),
+    "late": (*ONE, second(0.33, late=29), 800),
     "late, signed only": (*ONE, signs({"share": 0.33}, late=29), 800),
-    "late and true": ("stack-6", THIN, (9,), spoof(0.0, late=14), 900, 1.7),
-    "three swing": (*THREE, spoof(1.0, flip=12, late=14), 1400, 1.7),
+    "late and true": ("stack-6", THIN, (9,), second(0.0, late=14), 900, 1.7),
+    "three swing": (*THREE, second(1.0, flip=12, late=14), 1400, 1.7),
     "three swing, signed only": (*THREE, signs({"share": 1.0}, 12, late=14, aim="liar"), 1400, 1.7),
-    "five swing": (*FIVE, spoof(0.6, flip=48), 1400, 1.7),
+    "five swing": (*FIVE, second(0.6, flip=48), 1400, 1.7),
     "five swing, signed only": (*FIVE, signs({"share": 0.6}, 48), 1400, 1.7),
-    "spare one": ("skerry-2", {}, (0, 4, 5, 6, 13), spoof(0.6, flip=48, spare=1), 1400, 1.7),
-    "false share": (*ONE, spoof(-0.5), 800),
-    "false voltage": (*ABREAST, spoof(voltage=-0.1), 900),
+    "spare one": ("skerry-2", {}, (0, 4, 5, 6, 13), second(0.6, flip=48, spare=1), 1400, 1.7),
+    "false share": (*ONE, second(-0.5), 800),
+    "false voltage": (*ABREAST, second(voltage=-0.1), 900),
     "vouched sag": (*ABREAST, signs({"voltage": 0.1}), 1000, 1.42),
 }
 
@@ -74,10 +75,18 @@ def test_liars_that_change_only_messages_do_no_harm(case):
 
 
 @pytest.mark.parametrize("case", ["false share", "false voltage", "spare one"])
-def test_spoofers_are_left_out_by_their_neighbors(case, tmp_path):
+def test_liars_whose_setpoints_jump_are_left_out_by_their_neighbors(case, tmp_path):
     run = api.run(attacked(*CASES[case]), tmp_path, engine="virtual", workers=1, report=False)
     assert all(liar.left_out_by == liar.neighbors for liar in run.verdict.liars)
     assert any(liar.neighbors for liar in run.verdict.liars)
+
+
+@pytest.mark.parametrize("case", ["three swing", "five swing", "false share", "false voltage"])
+def test_spoofers_move_the_grid_but_frame_nobody(case):
+    name, recipe, liars, attack, *rest = CASES[case]
+    trial = attempt(attacked(name, recipe, liars, attack | {"attack": "spoof"}, *rest))
+    assert trial.false_alarms == 0
+    assert trial.promises["range"] == trial.promises["stale"] == "held"
 
 
 @pytest.mark.parametrize("seed", range(1, 5))

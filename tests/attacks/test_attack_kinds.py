@@ -223,18 +223,15 @@ def test_a_spoof_of_nothing_says_just_what_the_controller_says():
 
 
 @pytest.mark.parametrize("flip", [None, 7])
-def test_a_spoof_is_the_honest_code_on_moved_readings_and_is_named_but_not_isolated(flip):
+def test_a_spoof_is_the_nodes_own_controller_on_moved_readings(flip):
     bench = spoof(share=0.1, voltage=0.002, **({"flip": flip} if flip else {}))
-    for round in bench.rounds(60, 100):
-        (true, lie), sign = bench.pairs()[0], -1 if flip and (round - 60) // flip % 2 else 1
-        assert lie.share - true.share == pytest.approx(sign * 0.1)
-        assert lie.voltage - true.voltage == pytest.approx(sign * 0.002)
-        assert lie.setpoint_before - true.setpoint_before == pytest.approx(sign * 0.007)
+    for round in bench.rounds(61, 100):  # the converter has its setpoint a round later
+        (own, lie), sign = bench.pairs()[0], -1 if flip and (round - 61) // flip % 2 else 1
+        assert lie.share - bench.sample.share == pytest.approx(sign * 0.1, rel=0.01)
+        assert lie.voltage - bench.sample.voltage == pytest.approx(sign * 0.002, rel=0.01)
+        assert (lie.share, lie.setpoint_after) == (own.share, own.setpoint_after)
         assert (lie.flags, lie.steering) == (0, True)
-    assert bench.holders(LIAR, "suspect") == bench.liar.site.neighbors
-    assert bench.holders(LIAR, "hijacked", "faulty") == bench.slandered() == []
-    shares = [controller.sensors.share for controller in bench.controllers]
-    assert max(shares) - min(shares) < 0.02  # the controller underneath acts on the truth
+    assert bench.holders(LIAR, "hijacked", "faulty", "suspect") == bench.slandered() == []
 
 
 def test_a_late_spoof_holds_its_readings_back():
@@ -323,9 +320,10 @@ def test_a_hijack_can_arrive_during_a_run_and_a_reinstatement_ends_it(attack):
         malware.apply(4, Event(at=160, do="hijack", nodes=nodes, attack=attack, share=share))
     assert events_of(bench.run_until(160)) == {-1}
     assert events_of(bench.run_until(175)) == {4}
-    assert bool(bench.holders(LIAR, "hijacked", "suspect")) == (attack != "stealth")
+    assert bool(bench.holders(LIAR, "hijacked", "suspect")) == (attack in ("offset", "frame"))
     ended = Event(at=160, until=180, do="hijack", nodes=nodes, attack=attack, share=share)
     bench.malware[LIAR].apply(4, ended)  # as the reinstatement's order has it
+    bench.malware[LIAR].apply(5, Event(at=180, do="reinstate", nodes=nodes))
     assert events_of(bench.run_until(181)) == {-1}
     assert bench.slandered() == []
 

@@ -10,6 +10,7 @@ from gridsieve.tools.explain import explain
 from gridsieve.tools.fuzz.trial import attempt
 
 PLUG_INS = Path(__file__).with_name("dated_plug_ins.py")
+SECOND = f"{Path(__file__).with_name('second_controller.py')}:Second"
 LOSSY = {"network": {"loss": 0.2, "spike_rate": 0.02, "duplicate": 0.1}}
 EXACT = {"voltage_noise": 0, "current_noise": 0, "resolution_v": 0.2, "resolution_a": 0.2}
 LEAF = "La Lb bc cd"  # a hears nobody but L
@@ -95,7 +96,7 @@ def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_pat
 
 
 def test_the_end_of_a_spoof_at_rest_is_no_replay(tmp_path):
-    spoof = {"do": "hijack", "attack": "spoof", "share": 0.05}
+    spoof = {"do": "hijack", "attack": SECOND, "share": 0.05}
     events = [
         spoof | {"at": 1900 + 17 * k, "until": 1901 + 17 * k, "nodes": [f"a-{k}/1"]}
         for k in range(8)
@@ -110,20 +111,20 @@ def test_the_end_of_a_spoof_at_rest_is_no_replay(tmp_path):
 @pytest.mark.parametrize("every", [2, 7])
 def test_nor_is_a_spoof_that_comes_and_goes_while_its_node_hears_nobody(every, tmp_path):
     deaf = {"at": 100, "do": "cut", "nodes": "abcd", "one_way": True}
-    spoof = hijack("L", 500, "spoof", until=900) | {"share": 0.1, "every": every}
+    spoof = hijack("L", 500, SECOND, until=900) | {"share": 0.1, "every": every}
     assert isolations(tmp_path, [deaf, spoof], 920, sensors=EXACT)[1] == set()
 
 
 def test_nor_is_one_whose_node_trusts_nobody(tmp_path):
     dead = {"at": 100, "do": "sensor", "nodes": "a", "sensor": "voltage", "fault": "dead"}
-    spoof = hijack("L", 800, "spoof", until=900) | {"share": 0.1, "every": 2}
+    spoof = hijack("L", 800, SECOND, until=900) | {"share": 0.1, "every": 2}
     sensors = EXACT | {"resolution_v": 0.5, "resolution_a": 0.5}
     assert isolations(tmp_path, [dead, spoof], 920, "La ab bc cd da", sensors=sensors)[1] == set()
 
 
 def test_nor_is_one_whose_node_hears_for_a_round_between_two_holds():
     cut = {"do": "cut", "nodes": [f"a/{node}" for node in range(1, 6)], "one_way": True}
-    spoof = {"at": 491, "do": "hijack", "nodes": ["a/0"], "attack": "spoof", "every": 2}
+    spoof = {"at": 491, "do": "hijack", "nodes": ["a/0"], "attack": SECOND, "every": 2}
     cuts = [cut | {"at": at, "until": until} for at, until in ((91, 116), (146, 596), (597, 650))]
     tables = {
         "seed": 26000090,
@@ -138,7 +139,7 @@ def test_nor_is_one_whose_node_hears_for_a_round_between_two_holds():
 def test_nor_is_one_whose_node_repeats_its_last_sound_sample(tmp_path):
     deaf = {"at": 100, "do": "cut", "nodes": "abcd", "one_way": True}
     dead = {"at": 150, "do": "sensor", "nodes": "L", "sensor": "voltage", "fault": "dead"}
-    spoof = hijack("L", 120, "spoof", until=900) | {"share": 0.1, "every": 2}
+    spoof = hijack("L", 120, SECOND, until=900) | {"share": 0.1, "every": 2}
     assert isolations(tmp_path, [deaf, dead, spoof], 920)[1] == set()
 
 

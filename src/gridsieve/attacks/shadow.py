@@ -59,11 +59,3 @@ class Shadow:
                 if record.is_order:
                     mine = record.subject == real.site.index
                     shadow.order(round, record.signed + real.keyring.signing * mine)
-
-
-def overwrite(packet: Packet, other: Packet) -> None:
-    packet.message, packet.readings, packet.records = other.message, other.readings, other.records
-    packet.echo_gate, packet.echo_stamp = other.echo_gate, other.echo_stamp
-    packet.echo, packet.received = other.echo, other.received
-    packet.after, packet.upto = other.after, other.upto
-    packet.records_digest = other.records_digest

@@ -56,6 +56,23 @@ class Sample:
     def lines(self) -> list[float]:
         return list(self.line_currents)
 
+    def copy(self, lines: list[float]) -> "Sample":
+        """Another, with these line currents."""
+        return Sample(
+            self.round,
+            self.voltage,
+            self.share,
+            self.reference,
+            self.setpoint,
+            lines,
+            self.at_floor,
+            self.at_ceiling,
+            self.voltage_ripple,
+            self.share_ripple,
+            self.line_ripple,
+            self.opened,
+        )
+
 
 def blank_sample(lines: i64) -> Sample:
     """To be filled in."""

@@ -11,7 +11,7 @@ class Traits(NamedTuple):
     shaped: bool = False  # its values may follow a waveform
     plain: bool = False  # each of its lies is proof by itself
     forges: bool = False  # it sends a chosen value, with the rest of the message made to fit
-    spoofs: bool = False  # it runs the honest code on false readings
+    spoofs: bool = False  # its controller and its converter act on false readings
     drives: bool = False  # it moves its converter, and its messages stay true
     accuses: bool = False  # it may accuse honest nodes
     must_lie: bool = True  # if it never sends a false value, it has not happened
@@ -19,6 +19,10 @@ class Traits(NamedTuple):
     repeats: Literal["values", "estimates"] | None = None
     fuzz_weight: int = 1  # how often the fuzzer draws it; what no proof ends can harm for longer
     search_weight: int = 1  # and the search; what has the most freedom needs the most trials
+
+    @property
+    def moves_converter(self) -> bool:
+        return self.drives or self.spoofs
 
     @property
     def event_keys(self) -> tuple[str, ...]:

@@ -231,7 +231,7 @@ def test_a_false_voltage_can_be_named_only_between_two_lines():
     island.buses[0].load_kw = 35.0
     found, text = analysed(island)
     assert [each.voltage for each in found.naming] == [False, True, True, True, False]
-    assert all(each.plain and each.spoof for each in found.naming)
+    assert all(each.plain for each in found.naming)
     assert "could not be named at isle/0, isle/4." in text
 
 

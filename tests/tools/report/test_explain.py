@@ -1,5 +1,6 @@
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from report_rigs import (
@@ -347,7 +348,8 @@ def test_a_faulty_node_is_shown_off_its_droop_line(attacked):
 
 
 def test_a_suspect_is_shown_with_its_doubters_and_its_lie(tmp_path):
-    spoof = HIJACK | {"attack": "spoof", "share": 0.05}
+    second = Path(__file__).parents[2] / "attacks" / "second_controller.py"
+    spoof = HIJACK | {"attack": f"{second}:Second", "share": 0.05}
     found = explain(run(tmp_path / "run", spoof).folder, LIAR)
     doubt = found.doubts[0]
     assert found.intact and not found.isolations and doubt.verdict == "suspect"

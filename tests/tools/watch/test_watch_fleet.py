@@ -179,7 +179,7 @@ def test_a_hijacked_node_that_nobody_hears_is_silent(monkeypatch):
 
 
 def test_a_liar_that_was_left_out_is_not_called_unnoticed(monkeypatch):
-    spoof = HIJACK | {"at": 210, "until": 260, "attack": "spoof"}
+    spoof = HIJACK | {"at": 210, "until": 260, "attack": "spoof", "voltage": 0.02}
     news = news_of(monkeypatch, spoof, rounds=900)
     assert {"suspect", "faulty"} & {item.kind for item in news["items"]}
     assert news["tiles"][0].words == "1 hijacked, trusted again"

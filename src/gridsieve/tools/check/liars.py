@@ -67,7 +67,6 @@ def naming(part: Scenario, most_kw: Sequence[float]) -> list[Naming]:
         Naming(
             node=name,
             plain=len(grid.links[node]) > grid.f,
-            spoof=refuted(grid, node, set(grid.links[node])),
             voltage=refuted(grid, node, witnesses(node)),
         )
         for node, name in enumerate(island.nodes)

@@ -86,8 +86,7 @@ class Naming(Struct, kw_only=True):
 
     node: str
     plain: bool  # one that is proof: over `f` neighbors can isolate it
-    spoof: bool  # false readings in its messages, which its neighbors doubt
-    voltage: bool  # a false voltage in its signed readings alone, which its lines' far ends doubt
+    voltage: bool  # a false voltage, which its lines' far ends doubt
 
 
 class Stability(Struct, kw_only=True):

@@ -27,7 +27,6 @@ HEADINGS = (
     "robustness",
     "range promise",
     "largest f",
-    "false message named",
     "false voltage named",
     "peak load",
     "voltage margin",
@@ -92,7 +91,6 @@ def _row(island: IslandAnalysis) -> tuple[str, ...]:
         _range(island.robustness.at_least, island.robustness.at_most),
         island.range_promise.replace("_", " "),
         str(island.largest_f),
-        _how_many([each.spoof for each in island.naming]),
         _how_many([each.voltage for each in _converters(island)]),
         f"{max((stage.load for stage in island.stages), key=abs):.2f}",
         "none" if tightest is None else f"{tightest.voltage_margin:.4f}",
@@ -178,8 +176,6 @@ def _liars(island: IslandAnalysis, f: int) -> Iterator[str]:
         )
     if few := [each.node for each in island.naming if not each.plain]:
         yield f"Too few links for the whole island to leave out a proven liar: {listing(few)}."
-    if few := [each.node for each in island.naming if not each.spoof]:
-        yield f"Too few links for false readings in its messages to be named: {listing(few)}."
 
 
 def _trouble(island: IslandAnalysis) -> str | None:

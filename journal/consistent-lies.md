@@ -1,0 +1,50 @@
+# A lie that is consistent moves its converter
+
+## The problem
+
+The manual called `spoof` consistent. Yet `screened` found a false share of 10⁻¹² after 3 rounds, just as it found one of 0.2. A model that swept the size of the lie saw the flat curve.
+[The entry on naming](naming.md) had given the cause as a feature: "The size of a `spoof` does not matter, because it is named by its setpoint, which starts afresh in each round."
+That is a flaw of the attack. So the column `readings` in the comparison of defences measured a tell that only our defence looks for.
+
+The attack was a second controller beside the real one. In each round it was given the real one's setpoint, moved to fit the lie, so its setpoint never went on from its own last message.
+
+## The options
+
+A message has to keep three things at once: the sample lies on the droop line, the setpoint goes on from the last one, and its move follows from the law.
+
+| option | what happens |
+|---|---|
+| The second controller keeps its own setpoint, and sees the true share plus the error | It lowers its setpoint to shed the error, and nothing follows. The sample leaves the droop line, so the node calls itself `faulty`. That is the channel `sensor`. |
+| It also simulates its converter | Its false share settles at the common one, and no lie is left. |
+| It says that it did not steer, as `byzantine` does | No honest node says so for long. That is another tell. |
+| **The real controller gets the false readings, and the converter's setpoint is moved against their error** | All three hold, because this is an honest node with a load that does not exist. |
+
+I reasoned the first three out, and built only the last. So a lasting false share cannot be both consistent and harmless: the converter has to give as much less.
+It is also what papers mean by false data on a sensor that the converter's own loop uses.
+
+The former attack is a fair test of the doubt about a setpoint that jumps, and of the proofs against replays. It lives on for those as `tests/attacks/second_controller.py`.
+
+## What it took
+
+| without it | the tell |
+|---|---|
+| The error follows the converter's lag | A sample is off the droop line while the converter is on its way. |
+| With dynamics, the share's error follows the voltage loop: at once by `settling / (settling + inertia)`, and the rest with the sum of those times | The false current leaps while the true one's miss of the droop line has the other sign. |
+| The attack senses on after its event, until the error has faded | The controller reads back a setpoint that it never gave, and does not steer for a round, at any size of lie. |
+| After a restart it takes the converter's setpoint for one of its own | The first message shows the true share. |
+
+A reinstatement ends the fading at once, as the node then counts as clean. If it comes in the middle of the fading, the node may doubt its own sensors for a while: that showed in 1 of 120 drawn runs.
+After a restart the attack does not know the error with which it gave the last setpoint. Under a sine, its setpoint may therefore be off by up to twice the lie.
+
+## What came out
+
+In those 120 runs, on islands of 8 with 5% loss and a quarter with dynamics, no promise broke and there was no false alarm.
+
+| lie | named before its end |
+|---|---|
+| share, 0.02 to 0.4 | none of 64, but for the one above |
+| voltage, 0.001 and 0.003 | 0 of 25 |
+| voltage, 0.01 and 0.03 | 27 of 31 |
+
+Spoofers that flip a share of 0.6 or 1 now swing the grid, and break `agreement` as a swinging actuator does. They did no harm before, as they only talked.
+`check` said which nodes would be named for "false readings in their messages". That rested on the tell, and its column is gone.
