@@ -68,6 +68,8 @@ def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path):
             "delivered": 0b101,
             "sent_voltage": None,
             "sent_share": round + 0.25,
+            "sent_sensed_voltage": None,
+            "sent_sensed_share": None,
         }
         for round, node in sorted((round, node) for node in ran for round in ran[node])
     ]

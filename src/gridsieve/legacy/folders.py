@@ -63,6 +63,10 @@ def law_of(folder: Path, mark: Mark | None) -> int:
     return 1 if is_format_1(folder) else 2
 
 
+def claims_have_setpoints(mark: Mark | None) -> bool:
+    return bool(mark and mark.version and not mark.version.startswith(("0.3.", "0.4.")))
+
+
 def gave_up_records(law: int, records: int, working_pages: int) -> bool:
     """Whether a store may have dropped void records for lack of room, as those up to 0.2.0 did."""
     return law <= 2 and records > working_pages // 2

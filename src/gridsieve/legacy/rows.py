@@ -9,14 +9,14 @@ import numpy as np
 import pyarrow as pa
 
 from gridsieve.records import packing
-from gridsieve.records.raw import Notes
+from gridsieve.records.raw import CLAIM_ROW, Notes
 from gridsieve.records.segment import PLANT, Rows, Segment
 
 ROW_SIZE = 56
 _HEAD, _LATE_MS = 0, 6  # a row's first and last word
 _NOT_A_NUMBER = np.array(np.nan).view(np.uint64)
 _SCORE = re.compile(rb'\n\[[-\d, ]*"score".*')
-_SHORT_CLAIM = re.compile(rb"\n#\d+,[0-9a-f]{98}(?![0-9a-f])")
+_CLAIM = re.compile(rb"(\n#\d+,)([0-9a-f]+)")
 
 
 class _Bulk(msgspec.Struct, array_like=True):
@@ -52,12 +52,17 @@ def _upgrade_rows(data: bytes) -> bytes:
     """Their version stays 0, so nothing is known of what was delivered or sent."""
     old = np.frombuffer(data, "<u8").reshape(-1, ROW_SIZE // 8)
     sent = np.where(old[:, _HEAD] != 0, _NOT_A_NUMBER, 0).astype("<u8")
-    return np.insert(old, [_HEAD + 1, _LATE_MS, _LATE_MS], np.c_[0 * sent, sent, sent], 1).tobytes()
+    places = [_HEAD + 1, _LATE_MS, _LATE_MS, _LATE_MS + 1, _LATE_MS + 1]
+    return np.insert(old, places, np.c_[0 * sent, sent, sent, sent, sent], 1).tobytes()
 
 
 def _upgrade_notes(notes: bytes) -> bytes:
-    """The claims of 0.2.0 end before the honest estimates. All ones is a NaN."""
-    return _SCORE.sub(_upgrade_score, _SHORT_CLAIM.sub(rb"\g<0>" + b"ff" * 16, notes))
+    return _SCORE.sub(_upgrade_score, _CLAIM.sub(_upgrade_claim, notes))
+
+
+def _upgrade_claim(line: re.Match[bytes]) -> bytes:
+    """It ends before the setpoint, and in 0.2.0 before the honest estimates. All ones is a NaN."""
+    return line[1] + line[2].ljust(2 * CLAIM_ROW.size, b"f")
 
 
 def _upgrade_score(line: re.Match[bytes]) -> bytes:

@@ -171,8 +171,13 @@ def _parcels(bulk: _Bulk, islands: Container[int], segment: Segment) -> dict[int
 
 
 def _spans(bulk: _Bulk, islands: Container[int]) -> NDArray[np.int64]:
+    """Their bytes are those of whole rows, even if the bulk lacks the last columns."""
     spans = np.frombuffer(packing.expand(bulk.spans), "<i8").reshape(4, -1)
-    return spans.compress([island in islands for island in spans[0].tolist()], axis=1)
+    spans = spans.compress([island in islands for island in spans[0].tolist()], axis=1)
+    size, own = layouts.ROW.itemsize, spans[1] != PLANT
+    lacking = _floats(layouts.ROW)[len(bulk.rounds.columns) :]
+    spans[3, own] = spans[3, own] // (size - _FLOAT.itemsize * len(lacking)) * size
+    return spans
 
 
 def _add_rows(found: dict[int, Parcel], bulk: _Bulk, spans: NDArray[np.int64]) -> None:
@@ -313,8 +318,11 @@ def _unpack(
     if packed.heads:
         heads = _heads(records)
         heads[:] = packing.unpack_records(packed.heads, heads.dtype, wanted)
-    for name, column in zip(_floats(kind), packed.columns, strict=True):
+    names, stored = _floats(kind), len(packed.columns)
+    for name, column in zip(names[:stored], packed.columns, strict=True):
         records[name] = packing.unpack(column, _STEPS.get(name, STEP), wanted)
+    for name in names[stored:]:
+        records[name] = np.nan
     parts = [records[a:b] for a, b in pairwise([0, *accumulate(counts.values())])]
     for part in parts if packed.heads else ():
         part["round"] = part["round"].cumsum(dtype=kind["round"])

@@ -7,7 +7,11 @@ import numpy as np
 from gridsieve.records.raw import first_round
 
 SENT = ("sent_voltage", "sent_share")
-VALUES = ("est_voltage", "est_share", "asked_share", "setpoint", "committed", *SENT, "late_ms")
+SENT_SENSED = ("sent_sensed_voltage", "sent_sensed_share")
+VALUES = (
+    *("est_voltage", "est_share", "asked_share", "setpoint", "committed"),
+    *(*SENT, "late_ms", *SENT_SENSED),
+)
 CLAIMED = ("sensed_voltage", "sensed_share", "est_voltage", "est_share")
 HONEST = ("honest_voltage", "honest_share")
 
@@ -19,7 +23,7 @@ ROW = np.dtype(
 )
 CLAIM = np.dtype(
     [("round", "<i8"), ("node", "<u2"), ("to", "<u2"), ("event", "<i4"), ("whole", "?")]
-    + [(name, "<f8") for name in (*CLAIMED, *HONEST)]
+    + [(name, "<f8") for name in (*CLAIMED, *HONEST, "setpoint")]
 )
 TRACE = np.dtype(
     [("round", "<u4"), ("event", "<i4"), ("checksum", "<u4"), ("node", "<u2"), ("to", "<u2")]

@@ -36,8 +36,9 @@ OPENED: Final = "opened"  # the files that it has opened in the folders that the
 VALUE_STEP: Final = 2.0**-18  # per unit
 
 # In bytes: 4 round + 1; 1 each heard, version, the sample's age and status; 8 delivered; and 8 each
-# est_voltage, est_share, asked_share, setpoint, committed, sent_voltage, sent_share and late_ms.
-ROW_SIZE: Final = 80
+# est_voltage, est_share, asked_share, setpoint, committed, sent_voltage, sent_share, late_ms,
+# sent_sensed_voltage and sent_sensed_share. A new value goes last, as a log may lack the last ones.
+ROW_SIZE: Final = 96
 ROW_VERSION: Final = 1  # 0 lacks what was delivered and sent
 _HEAD_WORDS: Final = 2
 OLDEST_SAMPLE_ROUNDS: Final = 255  # also stands for an older sample, or none
@@ -48,8 +49,9 @@ EQUIPMENT_COLUMNS: Final = ("soc", "min_share", "max_share", "shed")
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
 CLAIM_START: Final = 8
 CLAIM: Final = Struct("16s16s")
-# Round, liar, to, event, whether it has values, those, and the honest datagram's two estimates.
-CLAIM_ROW: Final = Struct("<qHHi?32s16s")
+# Round, liar, to, event, whether it has values, those, the honest datagram's two estimates, and
+# the setpoint.
+CLAIM_ROW: Final = Struct("<qHHi?32s16s8s")
 # A datagram on its way: round, the event whose lie it carries, fingerprint, sender and receiver.
 TRACE: Final = Struct("<IiIHH")
 RECEIVED: Final = -1  # in place of an event, in the receiver's trace
@@ -61,6 +63,8 @@ OLDEST_LIE_ROUNDS: Final = 200  # one that takes this long is not recorded as ha
 CLOCK_SKEW_ROUNDS: Final = 5  # by which a receiver's round may be behind its sender's
 _ESTIMATES_START: Final = CLAIM_START + 16
 _CLAIM_END: Final = _ESTIMATES_START + 16
+_SETPOINT_START: Final = 144  # where a datagram has setpoint_after
+_SETPOINT_END: Final = _SETPOINT_START + 8
 _UNKNOWN: Final = b"\xff" * _CLAIM_END  # not numbers
 _NO_VALUES: Final = bytes(CLAIM.size)
 _DIGITS: Final = b"0123456789abcdef"
@@ -101,6 +105,8 @@ class RoundLog:
         delivered: i64 = 0,
         sent_voltage: float = math.nan,
         sent_share: float = math.nan,
+        sent_sensed_voltage: float = math.nan,
+        sent_sensed_share: float = math.nan,
     ) -> None:
         """An estimate that was sent as it is reported is not written twice."""
         if not 0 <= sample_age < OLDEST_SAMPLE_ROUNDS:
@@ -114,6 +120,7 @@ class RoundLog:
         values[3], values[4], values[7] = setpoint, committed, late_ms
         values[5] = math.nan if sent_voltage == est_voltage else sent_voltage
         values[6] = math.nan if sent_share == est_share else sent_share
+        values[8], values[9] = sent_sensed_voltage, sent_sensed_share
         self._seek(round)
         _append(self._ring, self._count, self._head_view, self._values_view)
 
@@ -189,6 +196,8 @@ def _claim(round: i64, liar: i64, to: i64, event: i64, datagram: bytes, honest: 
     row.append(whole)
     row.write(datagram[CLAIM_START:_CLAIM_END] if whole else _NO_VALUES)
     row.write((honest[:_CLAIM_END] + _UNKNOWN)[_ESTIMATES_START:_CLAIM_END])
+    has_setpoint = len(datagram) >= _SETPOINT_END
+    row.write(datagram[_SETPOINT_START:_SETPOINT_END] if has_setpoint else _UNKNOWN[:8])
     return row.getvalue()
 
 

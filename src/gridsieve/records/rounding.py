@@ -9,6 +9,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from gridsieve.records.layouts import SENT, SENT_SENSED
 from gridsieve.records.raw import VALUE_STEP, plant_size
 from gridsieve.scenario.model import Scenario
 
@@ -18,7 +19,7 @@ STEP: Final = VALUE_STEP
 LATE_STEP_MS: Final = 2.0**-5
 _MARKS_PER_UNIT: Final = 1000.0
 _OK: Final = 0  # a row's status
-_PLAIN: Final = ("est_voltage", "est_share", "asked_share", "sent_voltage", "sent_share")
+_PLAIN: Final = ("est_voltage", "est_share", "asked_share", *SENT, *SENT_SENSED)
 
 
 def plant_sizes(scenario: Scenario, first: int = 0) -> dict[int, int]:
@@ -78,7 +79,7 @@ def round_rows(rows: dict[str, NDArray[Any]]) -> dict[str, Floats]:
 
 def round_claims(claims: dict[str, NDArray[Any]]) -> dict[str, Floats]:
     """A lie that is smaller than a step stays exact, and so does the truth beside it."""
-    found = {name: rounded(claims[name]) for name in ("sensed_voltage", "sensed_share")}
+    found = {name: rounded(claims[name]) for name in ("sensed_voltage", "sensed_share", "setpoint")}
     for what in ("voltage", "share"):
         told, true = claims[f"est_{what}"], claims[f"honest_{what}"]
         both = rounded([told, true])

@@ -235,6 +235,10 @@ class IslandRows:
         abstains = np.isin(values["status"], [STATUSES.index("joining"), STATUSES.index("dark")])
         faulty = values["status"] == STATUSES.index("sensor_fault")
         self.traced |= bool(values["version"].any())
+        for name, reported in zip(layouts.SENT, ("est_voltage", "est_share"), strict=True):
+            unreported = joining & np.isnan(values[name]) & (values["version"] != 0)
+            np.copyto(values[name], values[reported], where=unreported)
+        sent = [values[name] for name in (*layouts.SENT, *layouts.SENT_SENSED)]
         return batch(
             "rounds",
             numbers(values["round"].astype(np.int64) - 1),
@@ -249,7 +253,7 @@ class IslandRows:
             numbers(values["asked_share"], np.isnan(values["asked_share"])),
             numbers(values["sample_age"].astype(np.int32)),
             numbers(values["delivered"], values["version"] == 0),
-            *(numbers(values[name], np.isnan(values[name])) for name in layouts.SENT),
+            *(numbers(column, np.isnan(column)) for column in sent),
         )
 
     def _plant(self, rows: NDArray[np.float64]) -> Batches:
@@ -295,6 +299,7 @@ class IslandRows:
             numbers(claims["event"].astype(np.int64)),
             *(numbers(claims[name], ~claims["whole"]) for name in layouts.CLAIMED),
             *(numbers(claims[name], np.isnan(claims[name])) for name in layouts.HONEST),
+            numbers(claims["setpoint"], np.isnan(claims["setpoint"])),
         )
 
     def _arrived(self, traces: Records, end: int) -> pa.RecordBatch:

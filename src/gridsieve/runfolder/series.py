@@ -10,7 +10,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from gridsieve.records.layouts import CLAIMED, HONEST, SENT
+from gridsieve.records.layouts import CLAIMED, HONEST, SENT, SENT_SENSED
 from gridsieve.records.raw import EQUIPMENT_COLUMNS, OWN_LOAD_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.blackholes import BlackHole
@@ -44,7 +44,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
         "asked_share": _FLOAT,
         "sample_age": pa.int32(),
         "delivered": pa.int64(),
-        **dict.fromkeys(SENT, _FLOAT),
+        **dict.fromkeys([*SENT, *SENT_SENSED], _FLOAT),
     },
     "plant": {"node": _TEXT, **dict.fromkeys(PLANT_COLUMNS, _FLOAT)},
     "buses": {"bus": _TEXT, "voltage": _FLOAT},
@@ -55,7 +55,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
         "node": _TEXT,
         "to": _TEXT,
         "event": pa.int64(),
-        **dict.fromkeys([*CLAIMED, *HONEST], _FLOAT),
+        **dict.fromkeys([*CLAIMED, *HONEST, "setpoint"], _FLOAT),
     },
     "arrivals": {"node": _TEXT, "to": _TEXT, "event": pa.int64(), "sent": pa.int64()},
     "scores": {"observer": _TEXT, "subject": _TEXT, "name": _TEXT, "value": _FLOAT},

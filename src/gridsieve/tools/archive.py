@@ -18,7 +18,7 @@ from gridsieve.judge import case, hosts, measured, outside, tables
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.judge.verdict import OutsideFault
-from gridsieve.legacy.folders import law_of, unrecorded
+from gridsieve.legacy.folders import claims_have_setpoints, law_of, unrecorded
 from gridsieve.records.faults import KINDS, lost_disk
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest, names
@@ -33,7 +33,7 @@ MEASURED = -1  # in place of an event's number
 
 _AUDITED = ("scenario.toml", "run.json", "events.parquet", "verdicts.parquet", "faults.parquet")
 _HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
-_CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
+_CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share", "setpoint")
 _SIZES = (
     *("share", "voltage", "age", "direction", "every", "hz"),
     *("size", "scale", "loss", "delay_ms", "min_kw", "max_kw"),
@@ -89,6 +89,7 @@ class IslandArchive:
     island: Island
     cut_short: bool  # the run did not end in good order
     law: int  # under which its proofs were made
+    claims_have_setpoints: bool
     public: list[bytes]  # by index; all zeros where keys.json has no key
     operator: bytes
     hits: dict[str, list[ArchivedHit]]  # by full name
@@ -205,6 +206,7 @@ class Archive:
             island=island,
             cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in run.hosts),
             law=law_of(self.folder, run.mark),
+            claims_have_setpoints=claims_have_setpoints(run.mark),
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
             hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},
@@ -264,6 +266,7 @@ class Sent(NamedTuple):
     est_share: Array
     sensed_voltage: Array
     sensed_share: Array
+    setpoint: Array
     lying: Array
     unknown: Array  # a hijack went on after the record of its claims was full; values are NaN
 
@@ -273,9 +276,8 @@ class SentValues:
 
     def __init__(self, archived: IslandArchive) -> None:
         index = {name: node for node, name in enumerate(archived.island.nodes)}
-        self.cursor = tables.Cursor(
-            archived.folder, archived.groups["claims"], (*_CLAIMED, "event"), {"node": index}
-        )
+        groups, columns = archived.groups["claims"], (*_CLAIMED, "event")
+        self.cursor = tables.Cursor(archived.folder, groups, columns, {"node": index}, ["setpoint"])
         self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
         self._most_claims = unrecorded(archived.folder).claims_after
         self._hijacks = [
@@ -286,7 +288,7 @@ class SentValues:
         ]
 
     def sent(self, chunk: Chunk, honest: Sequence[Array] = ()) -> Sent:
-        """``honest`` has the four values where none lied; by default, as reported and sensed."""
+        """``honest`` has the values where none lied; by default, as reported and sensed."""
         silent = np.isnan(chunk.est_voltage[chunk.new])
         reported = [getattr(chunk, name)[chunk.new] for name in _CLAIMED]
         values = [np.array(each) for each in honest or reported]
@@ -295,6 +297,7 @@ class SentValues:
         cell = rows["round"] - chunk.start, rows["node"]
         with np.errstate(over="ignore", invalid="ignore"):
             errors = [rows[name] - true[cell] for name, true in zip(_CLAIMED, truths, strict=True)]
+            errors[-1] = np.nan_to_num(errors[-1])  # a folder may lack the setpoints
             order = np.lexsort((np.abs(errors).sum(axis=0), *cell))  # NaN counts as furthest
         keys = np.ravel_multi_index(cell, silent.shape)[order]
         furthest = order[np.append(np.diff(keys) != 0, True)[: len(keys)]]

@@ -318,7 +318,7 @@ def test_sigkill_leaves_every_finished_row_and_no_torn_one():
         os.kill(child, signal.SIGKILL)
         os.waitpid(child, 0)
         taken += b"".join(rows.data for rows in records.take_rows())
-    found = list(struct.iter_unpack(f"<I{ROW_SIZE - 12}xd", taken))
+    found = list(struct.iter_unpack(f"<I{ROW_SIZE - 28}xd16x", taken))
     assert found == [(round + 1, round + 0.5) for round in range(len(found))]
 
 

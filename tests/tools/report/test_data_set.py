@@ -54,7 +54,6 @@ def test_a_link_carried_what_its_receiver_got(tapped):
     assert len(rows.query("lying")) == len(rows.query("lying and node == 'ring/3'")) == 2 * 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rounds` has only what is reported")
 def test_so_it_did_while_its_sender_was_joining(tmp_path):
     run = gridsieve.run(gridsieve.load("four-bus", policy=Plain, rounds=10), engine="virtual")
     export(run.folder, tmp_path)
@@ -101,10 +100,9 @@ def test_line_currents_and_setpoints_are_the_controllers(tapped):
     both = pd.read_parquet(out / "labelled.parquet").merge(
         run.frame("rounds"), on=["round", "node"]
     )
-    assert len(both) == 4 * 120 and both.setpoint_x.equals(both.setpoint_y)
+    assert len(both) == 4 * 120 and both.true_setpoint.equals(both.setpoint)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounded setpoints shift its charge")
 def test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv(tmp_path):
     """The rounding decides, so that about one seed in eight loses a round."""
     buses = [
@@ -131,10 +129,7 @@ class Hears(Screened):
                 own.record("share", neighbor.message.share, neighbor)
 
 
-BLIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks the line currents")
-
-
-@pytest.mark.parametrize(("dynamics", "seeds"), [(False, 2), pytest.param(True, 20, marks=BLIND)])
+@pytest.mark.parametrize(("dynamics", "seeds"), [(False, 2), (True, 6)])
 def test_a_faulty_node_sent_the_reading_that_its_neighbor_got(tmp_path, dynamics, seeds):
     sizes = {"a": (50, 20), "b": (25, 10), "c": (30, 10)}
     buses = [{"name": name, "rating_kw": kw, "load_kw": load} for name, (kw, load) in sizes.items()]
@@ -152,6 +147,67 @@ def test_a_faulty_node_sent_the_reading_that_its_neighbor_got(tmp_path, dynamics
         got = run.frame("scores").query("observer == 'i/a' and subject == 'i/b' and round > 250")
         assert len(got) > 40
         np.testing.assert_allclose(rows.sent_sensed_share[got["round"] - 1], got.value, atol=1e-3)
+
+
+class Notes(Screened):
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        for neighbor in own.neighbors:
+            if neighbor.message.round == own.round - 1:
+                own.record("setpoint", neighbor.message.setpoint_after, neighbor)
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        {"attack": "spoof", "share": 0.2},
+        {"attack": "replay", "age": 30, "options": {"plays": "message"}},
+    ],
+    ids=["spoof", "replay"],
+)
+def test_the_sent_setpoint_is_the_one_that_a_neighbor_got(tmp_path, lie):
+    changes = {"event": [HIJACK | lie]}
+    scenario = gridsieve.load("four-bus", policy=Notes, rounds=120, overrides=changes)
+    run = gridsieve.run(scenario, engine="virtual", report=False)
+    export(run.folder, tmp_path)
+    rows = pd.read_parquet(tmp_path / "labelled.parquet").query("node == 'ring/1'")
+    got = run.frame("scores").query("subject == 'ring/1' & observer == 'ring/2' & round > 30")
+    assert len(got) > 80
+    sent = rows.set_index("round").sent_setpoint[got["round"] - 1]
+    np.testing.assert_allclose(sent, got.value, atol=2e-6)
+
+
+@pytest.mark.parametrize("channel", ["link", "messages", "readings", "actuator"])
+def test_no_feature_tells_a_tiny_lie_from_none(tmp_path, channel):
+    """The liar restarts, so that it also lies while it joins."""
+
+    def features(name, *events):
+        crash = {"at": 70, "until": 80, "do": "crash", "nodes": ["ring/1"]}
+        changes = {"event": [crash, *events]}
+        scenario = gridsieve.load("four-bus", policy="cooperative", rounds=120, overrides=changes)
+        export(gridsieve.run(scenario, engine="virtual", report=False).folder, tmp_path / name)
+        labelled, carried = (
+            pd.read_parquet(tmp_path / name / f"{table}.parquet")
+            for table in ("labelled", "carried")
+        )
+        return (
+            labelled.drop(columns=labelled.filter(regex="^(true_|is_|label|kind|lying)")),
+            carried.drop(columns=["lying", "intercepted"]),
+        )
+
+    lie = HIJACK | {"do": "false_data", "channel": channel, "share": 1e-12}
+    for lied, honest in zip(features("lied", lie), features("honest"), strict=True):
+        # What lies within a step of a thousandth is not rounded, in any row.
+        differs = (lied != honest) & (lied.notna() | honest.notna())
+        assert differs.to_numpy().mean(axis=0).max() < 0.01
+        pd.testing.assert_frame_equal(lied, honest, atol=1e-9)
+
+
+def test_what_a_plain_lie_leaves_true_is_named_so(tapped):
+    rows = pd.read_parquet(tapped[1] / "labelled.parquet")
+    assert {name.partition("_")[0] for name in rows.select_dtypes(float)} == {
+        *("sent", "neighbors", "true")
+    }
 
 
 def test_a_plant_that_does_not_repeat_its_readings_gives_no_line_currents(tmp_path):

@@ -69,7 +69,7 @@ def test_features_are_what_was_sent(attacked, out):
     lies, truths = rows[rows.lying], rows[~rows.lying]
     assert (lies.sent_est_share == 0.125).all() and (lies.est_share != 0.125).all()
     assert truths.sent_est_share.equals(truths.sent_share.fillna(truths.est_share))
-    assert rows.reported_est_share.equals(rows.est_share)
+    assert rows.true_est_share.equals(rows.est_share)
     sent = rows.pivot(index="round", columns="node", values="sent_est_share")
     for node, heard in (("isle/b", "ace"), ("isle/d", "ace"), (LIAR, "bdf")):
         median = sent[[f"isle/{bus}" for bus in heard]].median(axis=1)
@@ -81,7 +81,7 @@ def test_a_reported_estimate_is_null_by_the_status_alone_and_not_by_the_label(ou
     silent = rows.status.isna() | rows.status.isin(["joining", "sensor_fault"])
     assert {"normal", "sensor", "crash"} <= set(rows[silent].label)
     assert {"normal", "hijack"} <= set(rows[~silent].label)
-    for column in ("reported_est_voltage", "reported_est_share"):
+    for column in ("true_est_voltage", "true_est_share"):
         assert rows[column].isna().equals(silent)
 
 
@@ -124,7 +124,14 @@ def test_what_an_old_folder_only_reported_does_not_pass_for_sent(tmp_path, name)
     export(Path(__file__).parents[2] / "formats" / name, tmp_path / "out")
     rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("status == 'ok'")
     assert rows.sent_est_share.notna().equals(rows.lying) and rows.lying.any()
-    assert rows.neighbors_est_share.isna().all() and rows.reported_est_share.notna().all()
+    assert rows.neighbors_est_share.isna().all() and rows.true_est_share.notna().all()
+
+
+@pytest.mark.parametrize("name", ["run-1", "run-2b", "run-3", "run-4"])
+def test_an_old_folder_gives_no_setpoint_as_sent(tmp_path, name):
+    export(Path(__file__).parents[2] / "formats" / name, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet")
+    assert rows.sent_setpoint.isna().all() and rows.true_setpoint.notna().any()
 
 
 def test_a_round_that_never_ran_has_no_row(tmp_path, shell):

@@ -10,6 +10,7 @@ from gridsieve.judge import chunks
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Cursor
 from gridsieve.judge.terms import Array
+from gridsieve.records.rounding import rounded
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.damage import raise_or_collect
 
@@ -39,6 +40,16 @@ def batch(
 def numbers(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
     """NaN becomes null, except where a liar really sent it."""
     return tables.numbers(values.ravel(), (np.isnan(values) & np.logical_not(keep)).ravel())
+
+
+def features(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
+    """All rounded alike: the records keep a tiny lie exact, and its digits would give it away."""
+    return numbers(rounded(values), keep)
+
+
+def has_no_estimates(voltage: Array, share: Array) -> Array:
+    """A node that joins sends zeros. Only a liar's are on record, and must not stand out."""
+    return np.asarray((voltage == 0) & (share == 0))
 
 
 def words(codes: Array, names: list[str]) -> "pa.Array[Any]":

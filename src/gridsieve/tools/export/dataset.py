@@ -1,7 +1,7 @@
 """The labelled data set: a row for each round and controller.
 
-Features are what went out on the wire, lies included. Labels come from the simulator's schedule
-and the faults that it measured, never from a controller's verdict.
+Features are what went out on the wire, lies included. What no neighbor sees is `true_`. Labels
+come from the simulator's schedule and the faults that it measured, never from a controller's verdict.
 """
 
 from collections.abc import Iterator
@@ -14,9 +14,18 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
+from gridsieve.records.rounding import rounded
 from gridsieve.runfolder.tables import truths
 from gridsieve.tools.archive import ArchivedHit, IslandArchive, Sent, SentValues, as_hits
-from gridsieve.tools.export.columns import TEXT, batch, numbers, read, words
+from gridsieve.tools.export.columns import (
+    TEXT,
+    batch,
+    features,
+    has_no_estimates,
+    numbers,
+    read,
+    words,
+)
 from gridsieve.tools.export.readings import Readings
 
 CAUSES = (
@@ -31,7 +40,7 @@ CAUSES = (
     "trip",
 )  # the first names a row
 
-_SENT = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
+_SENT = ("est_voltage", "est_share", "sensed_voltage", "sensed_share", "setpoint")
 SCHEMA = pa.schema(
     {
         "round": pa.int64(),
@@ -41,9 +50,9 @@ SCHEMA = pa.schema(
         **{f"sent_{name}": pa.float64() for name in _SENT},
         "neighbors_est_voltage": pa.float64(),
         "neighbors_est_share": pa.float64(),
-        "reported_est_voltage": pa.float64(),
-        "reported_est_share": pa.float64(),
-        "setpoint": pa.float64(),
+        "true_est_voltage": pa.float64(),
+        "true_est_share": pa.float64(),
+        "true_setpoint": pa.float64(),
         "true_voltage": pa.float64(),
         "true_share": pa.float64(),
         "verdict": TEXT,
@@ -72,9 +81,13 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
         rounds, new = chunk.rounds[chunk.new], chunk.new
         estimates = chunk.sent_voltage[new], chunk.sent_share[new]
         *sensed, lost = readings.of(chunk)
-        sent = sent_values.sent(chunk, (*estimates, *sensed))
+        sent = sent_values.sent(chunk, (*estimates, *sensed, chunk.setpoint[new]))
         # If only a faulty node's readings were null, that would give its label away.
         sent.sensed_voltage[lost] = sent.sensed_share[lost] = np.nan
+        if not archived.claims_have_setpoints:
+            sent.setpoint[:] = np.nan
+        joining = np.isnan(estimates[0]) & has_no_estimates(*sent[:2])
+        sent.est_voltage[joining] = sent.est_share[joining] = np.nan
         # A neighbor that sent what no table has leaves the median unknown.
         unknown = (np.isnan(estimates[0]) & ~np.isnan(chunk.est_voltage[new])) & ~sent.lying
         unknown = graph.by_observer(np.logical_or, unknown[:, graph.subject], False)
@@ -84,8 +97,9 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
             words(np.zeros_like(held), [case.island.name]),
             words(np.tile(np.arange(graph.size), len(rounds)), graph.names),
             words(chunk.status[new], list(STATUS_NAMES)),
-            *(numbers(values, keep=sent.lying) for values in sent[:2]),
-            *(numbers(values, keep=sent.lying & ~lost[:, None]) for values in sent[2:4]),
+            *(features(values, keep=sent.lying & ~joining) for values in sent[:2]),
+            *(features(values, keep=sent.lying & ~lost[:, None]) for values in sent[2:4]),
+            features(sent.setpoint),
             *(numbers(np.where(unknown, np.nan, _neighbors_median(graph, x))) for x in sent[:2]),
             numbers(chunk.est_voltage[new]),
             numbers(chunk.est_share[new]),
@@ -121,7 +135,8 @@ def _neighbors_median(graph: Graph, values: Array) -> Array:
     """Of the finite values that each node's neighbors sent in the same round."""
     heard = np.full((*values.shape, max(graph.degree.max(), 1)), np.nan)
     slot = np.arange(graph.edges) - np.searchsorted(graph.observer, graph.observer)
-    heard[:, graph.observer, slot] = np.where(np.isfinite(values), values, np.nan)[:, graph.subject]
+    finite = np.where(np.isfinite(values), rounded(values), np.nan)
+    heard[:, graph.observer, slot] = finite[:, graph.subject]
     heard.sort()
     count = np.isfinite(heard).sum(axis=2, keepdims=True)
     middle = np.concatenate([np.maximum(count - 1, 0) // 2, count // 2], axis=2)

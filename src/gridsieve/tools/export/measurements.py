@@ -22,7 +22,6 @@ from gridsieve.runfolder import tables
 from gridsieve.scenario.rigs import lines_at
 from gridsieve.tools.archive import IslandArchive
 from gridsieve.tools.export.columns import TEXT, batch, numbers, read, words
-from gridsieve.tools.export.readings import ripples
 
 _SAME_VOLTAGE = 4 * STEP  # the recorded setpoints and readings are rounded
 _LIMITS = "min_share", "max_share"
@@ -51,9 +50,12 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
     ]
     near, far = np.array([*((node, -1) for node in range(size)), *taps]).T
     plants = [] if island.plant or case.settings.rig else [_Replay(case, [])]
-    equipped = [at for at, bus in enumerate(island.converters) if bus.mppt or bus.capacity_kwh]
-    if plants and equipped:
-        plants.append(_Replay(case, equipped))
+    batteries = [at for at, bus in enumerate(island.converters) if bus.capacity_kwh]
+    panels = [at for at, bus in enumerate(island.converters) if bus.mppt]
+    if plants and batteries:  # rounded setpoints can shift the round in which one runs out
+        plants.append(_Replay(case, batteries))
+    if plants and panels:
+        plants.append(_Replay(case, [*batteries, *panels]))
     for chunk in read(Setting(case)):
         new, rounds = chunk.new, chunk.rounds[chunk.new]
         blank = np.full((len(rounds), len(taps)), np.nan)
@@ -68,9 +70,18 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
             numbers(np.hstack([chunk.sensed_share[new], lines])),
             numbers(np.hstack([chunk.followed[new], blank])),
             *(numbers(flag).cast(pa.bool_()) for flag in flags),
-            *(numbers(np.hstack([ripple[new], blank])) for ripple in ripples(chunk)),
+            *(numbers(np.hstack([ripple[new], blank])) for ripple in _ripples(chunk)),
         ]
         yield batch(chunk, columns, SCHEMA)
+
+
+def _ripples(chunk: Chunk) -> tuple[Array, Array]:
+    """By round and node: how far its voltage and its share ranged within the round."""
+    island = chunk.setting.case.island
+    names = [*island.nodes, *(f"{island.name}/{bus.name}" for bus in island.plain_buses)]
+    buses = [names.index(f"{island.name}/{bus}") for bus in island.node_buses]
+    (low, high), (least, most) = chunk.extremes("voltage"), chunk.extremes("share")
+    return (high - low)[:, buses], most - least
 
 
 class _Replay:
