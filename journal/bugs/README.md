@@ -65,7 +65,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A wide island agrees late when news is slow](a-wide-island-agrees-late-when-news-is-slow.md)
 - [Allowances that hide a flaw](allowances-that-hide-a-flaw.md)
 - [An actuator that swings keeps true shares apart](an-actuator-that-swings.md)
-- [An attack that only drops messages gets no verdict](an-attack-that-only-drops-gets-no-verdict.md)
 - [An event that came too late everywhere was still listed](an-event-that-came-too-late-was-still-listed.md)
 - [An event that "will not happen" was in the feed and in `scenario.toml`](an-event-that-did-not-happen-was-told-and-listed.md)
 - [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
@@ -80,7 +79,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each live controller ran a top level that had only opened data](each-controller-ran-a-top-level-that-only-read-data.md)
 - [Two hosts can each confirm an event, and the two conflict (open)](events-of-two-hosts-can-conflict.md)
-- [`export` lacks the estimates that a node sent while it was still `joining`](export-lacks-what-a-returning-node-sent.md)
 - [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
@@ -387,6 +385,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [An isolation was announced, and then lost with its host](an-announced-isolation-was-lost-with-its-host.md)
 - [An attack that commanded NaN counted as tested](an-attack-that-commanded-nan-counted-as-tested.md)
+- [An attack that only drops messages gets no verdict](an-attack-that-only-drops-gets-no-verdict.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
 - [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
@@ -519,6 +518,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` labelled a measured partition `normal`](export-labelled-a-measured-cut-normal.md)
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
 - [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
+- [`export` lacks the estimates that a node sent while it was still `joining`](export-lacks-what-a-returning-node-sent.md)
 - [`export` left out thinned rounds in silence](export-left-out-thinned-rounds-in-silence.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` added a tap twice on a liar's link, and two taps in the wrong order](export-repeated-a-tap-wrongly.md)

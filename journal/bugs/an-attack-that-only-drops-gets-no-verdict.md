@@ -1,6 +1,6 @@
 # An attack that only drops messages gets no verdict
 
-**Open.** A model that tested plug-ins returned an empty list from `tamper` for some neighbors. The run gave status 3, as the hijack "never sent a false value". That also turns a later break of `range` or `caught` on the same island into `inconclusive`. 0.4.0 does the same.
+**Mended.** A model that tested plug-ins returned an empty list from `tamper` for some neighbors. The run gave status 3, as the hijack "never sent a false value". That also turns a later break of `range` or `caught` on the same island into `inconclusive`. 0.4.0 does the same.
 
 **Cause.** Only what is sent goes on record. So the judge cannot tell this attack from one that does nothing, which must not pass as tested.
 
@@ -14,8 +14,7 @@
 
 The second passes a test that tested nothing. The third moves `first_lie`, so attacks that work today would get a wrong time to isolation, and could fail their gates. Both are worse than no verdict, and neither was kept.
 
-A mend needs a record of withheld messages apart from lies, which changes the format. Inferring them from the neighbors' `delivered` was not tried: a lost message looks the same there.
+**Fix.** A withheld message is a claim without values. It sets no `first_lie`, and the judge takes it for a sign that the attack ran. The data set no longer shows such a message as sent.
+Inferring it from the neighbors' `delivered` was not tried: a lost message looks the same there.
 
-**What to do.** Return `[b""]`, which counts as a lie. The same attack then gave status 0.
-
-**Test.** `test_an_attack_that_only_drops_messages_gets_a_verdict` is expected to fail. `tests/judge/test_silent_attacks.py` holds what the two attempts broke.
+**Tests.** `tests/judge/test_silent_attacks.py`.

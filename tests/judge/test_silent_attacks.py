@@ -1,4 +1,4 @@
-"""A user's attack that withholds messages, and the two things that a mend must keep."""
+"""A user's attack that withholds messages has been tested, but has told no lie."""
 
 import pytest
 from judge_rigs import calm, event
@@ -25,6 +25,12 @@ def attacked(tmp_path):
 
 def test_one_that_sends_empty_datagrams_gets_a_verdict(attacked):
     holds(attacked("return [b''] if slot % 2 else None"))
+
+
+def test_so_does_one_that_sends_nothing(attacked):
+    run = attacked("return [] if slot % 2 else None")
+    holds(run)
+    assert not run.judge().liars
 
 
 def test_one_that_does_nothing_has_tested_nothing(attacked):

@@ -519,7 +519,6 @@ class Mute(Attack):
         return []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows what it dropped")
 def test_an_attack_that_only_drops_messages_gets_a_verdict(shell):
     event = {"at": 250, "until": 260, "do": "hijack", "nodes": ["isle/2"], "attack": Mute}
     scenario = gridsieve.load(shell.folder / "small.toml", overrides={"event": [event]})

@@ -73,6 +73,7 @@ class Liars(Progressing):
         # By event and node: rounds in which it was due to lie, and had estimates to lie about.
         self._chances: Counter[tuple[int, int]] = Counter()
         self._reached: set[tuple[int, int, int]] = set()  # by a lie: event, liar and neighbor
+        self._withheld: set[tuple[int, int]] = set()  # by event and node: messages, before any lie
         self.hijacks: list[Hijack] = []
         self._lag_ms: dict[int, float] = {}  # the island's, by round in which a timing may start
         self._late_ms: dict[Wait, float] = {}  # a neighbor's, in the round of its isolation
@@ -107,6 +108,9 @@ class Liars(Progressing):
         for hijack in self.hijacks:
             hit = hijack.hit
             if hit.first_lie is None:
+                claims = chunk.claims
+                if ((claims["node"] == hijack.node) & (claims["event"] == hit.number)).any():
+                    self._withheld.add((hit.number, hijack.node))
                 rounds, status = chunk.rounds[chunk.new], chunk.status[chunk.new, hijack.node]
                 due = (rounds >= hit.start) & (rounds < hit.until)
                 due &= (rounds - hit.event.at) % hit.event.every == 0
@@ -130,7 +134,7 @@ class Liars(Progressing):
     def problems(self) -> list[str]:
         """The hijacks that never lied, unless the scenario or the attack would have it so."""
         found, tested = [], {one.attack for one in self.hijacks if one.hit.first_lie is not None}
-        for hijack in (one for one in self.hijacks if one.hit.first_lie is None):
+        for hijack in self._inactive():
             hit = hijack.hit
             words = f"event {hit.number} (hijack of {hit.node}) never sent a false value"
             if self._had_chances(hijack):
@@ -142,8 +146,15 @@ class Liars(Progressing):
 
     def idle(self) -> list[CaseHit]:
         """The hijacks that hardly had a chance to lie, and so tested nothing."""
-        silent = (hijack for hijack in self.hijacks if hijack.hit.first_lie is None)
-        return [hijack.hit for hijack in silent if not self._had_chances(hijack)]
+        return [hijack.hit for hijack in self._inactive() if not self._had_chances(hijack)]
+
+    def _inactive(self) -> list[Hijack]:
+        """The hijacks that neither lied nor withheld a message."""
+        return [
+            one
+            for one in self.hijacks
+            if one.hit.first_lie is None and (one.hit.number, one.node) not in self._withheld
+        ]
 
     def _had_chances(self, hijack: Hijack) -> bool:
         return self._chances[hijack.hit.number, hijack.node] >= _CHANCES

@@ -58,6 +58,13 @@ class Lies:
             hijack.sent |= bit
             hijack.sent_now |= bit
 
+    def note_withheld(
+        self, round: i64, withheld: list[tuple[int, int]], honest: list[bytes]
+    ) -> None:
+        """Each is a slot and an event. Silence is a claim without values, and no first lie."""
+        for slot, event in withheld:
+            self._notes.claim(round, self._place, self._neighbors[slot], event, b"", honest[slot])
+
     def note_delivered(self, round: i64, event: i64, slot: i64) -> None:
         hijack = self._hijack(event)
         if not hijack.delivered >> slot & 1:
