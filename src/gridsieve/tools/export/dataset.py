@@ -1,7 +1,7 @@
 """The labelled data set: a row for each round and controller.
 
 Features are what went out on the wire, lies included. What no neighbor sees is `true_`. Labels
-come from the simulator's schedule and the faults that it measured, never from a controller's verdict.
+come from the simulator's schedule and the faults that it measured, and not from any verdict.
 """
 
 from collections.abc import Iterator
