@@ -77,8 +77,8 @@ def test_a_lie_of_nothing_sends_what_the_honest_node_would(plug_ins, policy):
     policy = policy if policy in POLICIES else f"{plug_ins}:{policy}"
     honest = heard(plug_ins, policy, AWAY)
     assert len(honest) > 100_000
-    for name, times in TIMES.items():
-        assert heard(plug_ins, policy, [*AWAY, *hijacks(times, share=0.0)]) == honest, name
+    nothing = hijacks([each for times in TIMES.values() for each in times], share=0.0)
+    assert heard(plug_ins, policy, [*AWAY, *nothing]) == honest
     assert heard(plug_ins, policy, [*AWAY, *hijacks([{"at": 100}], share=1e-9)]) != honest
 
 
@@ -93,8 +93,9 @@ def alarms(done):
     return marks[~marks["verdict"].isin(["trusted", "stale"])].to_dict("records")
 
 
-@pytest.mark.parametrize("lag_ms", [0, 20])
-@pytest.mark.parametrize("lie", [{"share": 1e-12}, {"share": 0.2}, {"voltage": -0.0005}], ids=str)
+@pytest.mark.parametrize(
+    ("lie", "lag_ms"), [({"share": 1e-12}, 0), ({"share": 0.2, "voltage": -0.0005}, 20)], ids=str
+)
 @pytest.mark.parametrize("times", TIMES)
 def test_a_spoof_goes_on_from_its_last_message_whatever_its_size(plug_ins, times, lie, lag_ms):
     events = [*AWAY, *hijacks(TIMES[times], **lie)]

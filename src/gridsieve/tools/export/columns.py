@@ -49,7 +49,7 @@ def features(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
 
 def has_no_estimates(voltage: Array, share: Array) -> Array:
     """A node that joins sends zeros. Only a liar's are on record, and must not stand out."""
-    return np.asarray((voltage == 0) & (share == 0))
+    return np.asarray((voltage == 0) | (share == 0))
 
 
 def words(codes: Array, names: list[str]) -> "pa.Array[Any]":
