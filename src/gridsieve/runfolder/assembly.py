@@ -236,7 +236,7 @@ class IslandRows:
         faulty = values["status"] == STATUSES.index("sensor_fault")
         self.traced |= bool(values["version"].any())
         for name, reported in zip(layouts.SENT, ("est_voltage", "est_share"), strict=True):
-            unreported = joining & np.isnan(values[name]) & (values["version"] != 0)
+            unreported = abstains & np.isnan(values[name]) & (values["version"] != 0)
             np.copyto(values[name], values[reported], where=unreported)
         sent = [values[name] for name in (*layouts.SENT, *layouts.SENT_SENSED)]
         return batch(
