@@ -216,10 +216,12 @@ def test_claims_are_the_values_on_the_wire(tmp_path):
         if sender == B and round in (100, 103):
             told = decode_packet(datagram[:-TAG_BYTES], grid).message
             values = (told.voltage, told.share, told.est_voltage, told.est_share)
+            values += (told.setpoint_after,)
             sent.append((round, sender, receiver, 0, *rounded(values)))
 
     out = run(five({**HIJACK, "every": 3}, rounds=105), tmp_path, tap=tap)
-    assert [tuple(row.values())[:-2] for row in rows(out, "claims")] == sent
+    claimed = ([v for k, v in row.items() if "honest" not in k] for row in rows(out, "claims"))
+    assert [*map(tuple, claimed)] == sent
     assert all(row["honest_voltage"] == row["est_voltage"] for row in rows(out, "claims"))
     assert all(row["honest_share"] > 0.1 for row in rows(out, "claims"))
     assert [row["est_share"] for row in rows(out, "claims")] == [0.0] * 8

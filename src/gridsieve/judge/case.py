@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
@@ -189,7 +189,12 @@ class Case:
 
 
 def split(
-    folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[Damage]
+    folder: Path,
+    scenario: Scenario,
+    run: RunInfo,
+    faults: list[FaultSpan],
+    damage: list[Damage],
+    altered: Sequence[Damage] = (),
 ) -> list[Case]:
     """The cases of the islands that ran; none if there is no telling what happened."""
     keyed = {"rounds": "node", "plant": "node", "claims": "node", "verdicts": "observer"}
@@ -207,8 +212,9 @@ def split(
     for table, key in (("left_out", "observer"), ("arrivals", "node")):
         if table not in lacks.tables and (folder / f"{table}.parquet").exists():
             keyed[table] = key
+    shut = {folder / one.file for one in altered}
     groups = {
-        table: tables.locate(folder / f"{table}.parquet", key, damage)
+        table: tables.locate(folder / f"{table}.parquet", key, damage, shut)
         for table, key in keyed.items()
     }
     keys = stores.public_keys(folder, damage)

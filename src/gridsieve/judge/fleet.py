@@ -116,7 +116,8 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
             more = outside_file.place(told, outside, scenario, run)
             placed += [one for one in more if one not in placed]
         faults = measured.read(folder, scenario, run, damage)
-        cases = case.split(folder, scenario, run, outside_file.added(placed, faults), damage)
+        spans = outside_file.added(placed, faults)
+        cases = case.split(folder, scenario, run, spans, damage, altered)
     rows = sum(one.rounds * one.island.size for one in cases)
     outcomes = list(
         each(judge_island, cases, min(workers or cores(), rows // _ROWS_PER_WORKER + 1))

@@ -82,10 +82,15 @@ def numbers(table: Path, column: str) -> Array:
     return np.concatenate([_numbers(part.column(column)) for part in parts])
 
 
-def locate(table: Path, key: str, problems: list[Damage] | None = None) -> dict[str, list[Group]]:
-    """By island, the row groups whose column ``key`` may name a node of it."""
+def locate(
+    table: Path, key: str, problems: list[Damage] | None = None, altered: Container[Path] = ()
+) -> dict[str, list[Group]]:
+    """By island, the row groups whose column ``key`` may name a node of it.
+
+    Files that are known to be ``altered`` stay shut: a wrong bit in a footer can abort PyArrow.
+    """
     found: dict[str, list[Group]] = defaultdict(list)
-    for path in table_files(table):
+    for path in (path for path in table_files(table) if path not in altered):
         with reading(path, table.parent, problems), _coded(path, [key], [key]) as file:
             size, columns = path.stat().st_size, range(file.metadata.num_columns)
             place = {name: at for at, name in enumerate(file.schema.names)}["round"]
