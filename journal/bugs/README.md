@@ -82,7 +82,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
 - [The data set had nulls that gave the label away, and lost line currents](exported-nulls-gave-the-label-away.md)
 - [Forks shared a plug-in's open files, and lacked its threads](forks-shared-a-plug-ins-open-files.md)
-- [Host 0's feed lacks the news of a late log, and some planned faults (open)](host-0s-feed-lacks-late-news.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [In strict time, one slow node among many passed for real time](one-slow-node-passed-for-real-time.md)
@@ -590,6 +589,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [One bad bit in host 0's log left the run inconclusive, though a guest had the copy](host-0-did-not-fetch-its-bad-segment-again.md)
 - [Host 0 told of a break from after a stop, and then said `held`](host-0-told-news-from-after-a-stop.md)
+- [Host 0's feed lacks the news of a late log, and some planned faults](host-0s-feed-lacks-late-news.md)
 - [Hosts gave up on one whose start was still getting further](hosts-gave-up-on-a-slow-start.md)
 - [Two hosts kept each other waiting for a third that had died](hosts-kept-each-other-waiting-for-a-dead-one.md)
 - [Hosts ran different builds of a program](hosts-ran-different-builds-of-a-program.md)

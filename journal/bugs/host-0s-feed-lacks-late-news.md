@@ -1,4 +1,4 @@
-# Host 0's feed lacks the news of a late log, and some planned faults (open)
+# Host 0's feed lacks the news of a late log, and some planned faults
 
 Models that tested several hosts saw both in random runs. The verdict and the tables are right.
 
@@ -18,3 +18,8 @@ Only the host of an island's plant tells its planned faults, so that each has on
 **Weighed, and not built.** If each host told the faults that it carries out, a cut would have a line from each end, and the `host` of a line would change its meaning.
 
 The xfail is `test_a_planned_fault_is_told_although_the_host_of_its_plant_is_gone`.
+
+## Mended since
+
+The launcher reads the outlines again only if it holds segments that the first verdict lacked, so an ordinary run pays nothing. An error there is left to the gathering.
+Before the verdict, host 0 also tells the planned faults that hit the nodes of hosts which ran to the end, if their plant's host did not. The line names the plant's host, as any other does. Both tests pass.

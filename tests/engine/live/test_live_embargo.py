@@ -326,7 +326,6 @@ Supervision._watch = lambda *_: os.killpg(0, 9)
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first verdict tells")
 def test_host_0_tells_the_isolations_of_a_log_that_came_after_its_first_verdict(
     part, write, tmp_path
 ):
@@ -341,7 +340,6 @@ def test_host_0_tells_the_isolations_of_a_log_that_came_after_its_first_verdict(
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the plant's host tells it")
 def test_a_planned_fault_is_told_although_the_host_of_its_plant_is_gone(part, write, tmp_path):
     crash = {"at": 30, "do": "crash", "nodes": ["isle-1/0"]}
     write(scenario(100, crash, islands=2))

@@ -9,7 +9,9 @@ from typing import Any, Final
 import msgspec
 
 from gridsieve.records import observations as seen
+from gridsieve.records.info import RunInfo
 from gridsieve.records.observations import SLOW_SYNC_ROUNDS, Marked, Mishap, Observation
+from gridsieve.runfolder.tables import Hit
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
@@ -108,3 +110,19 @@ class Bulletin:
             first = until = piece.round
         self._spans[key] = first, max(until, piece.until)
         return first if until - first < shortest <= piece.until - first else None
+
+
+def carried_out(scenario: Scenario, run: RunInfo, hits: Iterable[Hit]) -> Iterator[Mishap]:
+    """The planned faults on hosts that ran to the end, of islands whose plant's host did not."""
+    untold = {
+        name: at for at, host in enumerate(run.hosts) if not host.final for name in host.islands
+    }
+    running = {node for host in run.hosts if host.final for node in host.nodes}
+    alike = Counter[Mishap]()
+    for hit in hits:
+        event, host = scenario.events[hit.event], untold.get(hit.node.partition("/")[0])
+        is_at_the_node = event.do in PLANNED_KINDS and event.kind.target != "plant"
+        if host is not None and hit.node in running and is_at_the_node:
+            mishap = Mishap(event.at, host, event.do, hit.node, planned=True)
+            yield msgspec.structs.replace(mishap, ordinal=alike[mishap])
+            alike[mishap] += 1

@@ -7,7 +7,7 @@ from contextlib import suppress
 from itertools import groupby
 from operator import attrgetter
 
-from gridsieve.engine.live.bulletin import Bulletin
+from gridsieve.engine.live.bulletin import Bulletin, carried_out
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.embargo import Embargo
 from gridsieve.engine.live.group import ProcessGroup
@@ -21,8 +21,11 @@ from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
 from gridsieve.engine.live.startup import Startup
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.gathering import sources
 from gridsieve.gathering.conclusion import Conclusion
+from gridsieve.gathering.history import History
+from gridsieve.gathering.outlines import lacking
 from gridsieve.records import log
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.records.observations import (
@@ -43,6 +46,7 @@ from gridsieve.records.observations import (
     Unfinished,
 )
 from gridsieve.records.orders import End
+from gridsieve.records.segment import to_spans
 from gridsieve.system.interrupts import Interrupts
 
 TICK_S = 0.05
@@ -342,13 +346,25 @@ class Supervision:
 
     def tell_what_counts(self, found: Conclusion) -> None:
         """Only all the logs say where a stop has ended a cell, and what a host still holds back."""
-        run, lives = found.info, found.course.history.incarnations.values()
         if self._tells_of_all:
-            seen = (one for life in lives for one in life.observations if isinstance(one, Retold))
-            self._tell(sorted(seen, key=attrgetter("round")))
-        ends, held = run.island_rounds, self._after_the_stop
+            self._tell_logged(found.course.history)
+            hits = (hit for result in found.results for hit in result.measured.hits)
+            self._tell([*carried_out(found.course.scenario, found.info, hits)])
+        run, held = found.info, self._after_the_stop
+        ends = run.island_rounds
         self._tell([seen for island, seen in held if seen.round < ends.get(island, run.rounds_run)])
         self._progress.wait()
+
+    def tell_late_logs(self, found: Conclusion) -> None:
+        """A host that was given up may still send its log, while the others' are collected."""
+        if self._tells_of_all and lacking(to_spans(self._held.keys), found.sources.outlines.spans):
+            with suppress(InputError, OSError):  # the gathering tells of that
+                self._tell_logged(sources.find(self._part.folder, [])[0].history)
+
+    def _tell_logged(self, history: History) -> None:
+        lives = history.incarnations.values()
+        seen = (one for life in lives for one in life.observations if isinstance(one, Retold))
+        self._tell(sorted(seen, key=attrgetter("round")))
 
     def _tell(self, news: list[Observation]) -> None:
         news = [one for one in news if not (isinstance(one, Retold) and hash(one) in self._told)]
