@@ -35,7 +35,7 @@ One case stays. Hosts leave, and give host 0 their votes. It is then cut off and
 
 ## Tests and scripts that are to get their 0 back
 
-These tests have the mark `LONG_OUTAGE`. Where they ask for status 0, they take 3 if every reason is an island's outage, or an event that it took. Delete the mark and its fixture to undo that.
+These tests have the mark `LONG_OUTAGE`. Where they ask for status 0, they take 3 if every reason is an island's outage, or an event or an isolation that it took. Delete the mark and its fixture to undo that.
 I found them by running the tests once with the limit of 2 s, and once with 0.9 s, since a restart's length depends on the machine.
 
 | file | tests |

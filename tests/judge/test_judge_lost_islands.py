@@ -125,6 +125,22 @@ def test_so_must_the_loss_of_the_one_node_that_was_to_lie(tmp_path):
     assert run.judge().exit_code == 3
 
 
+@pytest.mark.parametrize(
+    ("disks", "lifted", "status"), [(8, False, 3), (8, True, 0), (3, False, 0)]
+)
+def test_an_isolation_may_not_be_lost_with_a_hosts_disk(tmp_path, disks, lifted, status):
+    nodes = [f"i/{index}" for index in range(disks)]
+    crash, lie = event(300, "crash", *nodes, until=350, disk="empty"), {"until": 60} | LIE
+    orders = [event(100, "reinstate", "i/4")] * lifted
+    run = calm(tmp_path / "run", crash, event(50, "hijack", "i/4", **lie), *orders)
+    assert run.judge().exit_code == 0
+    run.forget(0)
+    run.measure("restart", 300, 350, *nodes, detail="disk=empty")
+    verdict = run.judge()
+    assert verdict.exit_code == status
+    assert all("isolation of i/4 was lost" in line for line in verdict.inconclusive)
+
+
 def test_a_promise_that_broke_on_another_island_stays_broken(tmp_path):
     islands = [island("i"), island("weak") | {"policy": "average"}]
     plan = {"rounds": 460, "island": islands, "event": [event(50, "hijack", "weak/0", **LIE)]}

@@ -4,7 +4,7 @@ Such rounds are a measured fault, which the controllers are not blamed for. But 
 the scenario ran, so they must be few, and must not have taken an event with them.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 
 import numpy as np
@@ -14,6 +14,7 @@ from gridsieve.judge.measured import LATE_ORDER
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import PHYSICS, QUIET, Array
 from gridsieve.judge.verdict import Liar
+from gridsieve.records.faults import lost_disk
 from gridsieve.scenario.model import Event
 
 _MOST_AWAY_S = 2.0  # of the grid's time, in all of an island's outages together
@@ -55,10 +56,11 @@ def _first_changes(setting: Setting, outage: range) -> Iterator[int]:
         yield from changes[(outage.start <= changes) & (changes < outage.stop)][:1].tolist()
 
 
-def problems(setting: Setting, liars: Iterable[Liar]) -> list[str]:
+def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:
     end = _due_until(setting)
     found = _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, end)
     found += islice(_unsimulated_events(setting, liars, end), 1)
+    found += islice(_lost_isolations(setting, liars), 1)
     if (row := unrun_row(setting)) is not None and row < end:
         found.append(f"{setting.case.island.name}: a profile's row for round {row} {_NEVER_RAN}")
     return found
@@ -95,6 +97,19 @@ def _of_a_host(setting: Setting, end: int) -> list[str]:
         f"{case.island.name} was away for {seconds:g} s of the grid's time, so its scenario did "
         f"not run in full: {away} of {end} rounds, the first of them {outages[0].start}"
     ]
+
+
+def _lost_isolations(setting: Setting, liars: Collection[Liar]) -> Iterator[str]:
+    """No promise is due once every disk is gone. But the scenario did not ask for that."""
+    lossy = [one for one in setting.case.faults if one.kind == "restart" and lost_disk(one.detail)]
+    for outage in _outages(setting, setting.timeline.unrecorded):
+        round = outage.start
+        wiped = {one.node for one in lossy if one.start < outage.stop and round < one.until}
+        for liar in liars if len(wiped) == setting.graph.size else ():
+            orders = setting.faults.reinstated[setting.graph.index[liar.node]]
+            is_lifted = any(liar.first_lie < at <= round for at in orders)
+            if liar.isolated_by and liar.first_lie < round and not is_lifted:
+                yield f"the isolation of {liar.node} was lost with every disk, after round {round}"
 
 
 def _unsimulated_events(setting: Setting, liars: Iterable[Liar], end: int) -> Iterator[str]:

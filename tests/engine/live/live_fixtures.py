@@ -28,7 +28,8 @@ def start(tmp_path):
 @pytest.fixture
 def long_outage(monkeypatch):
     """Where the test asks for status 0, 3 will do, if its only cause is what the outage took."""
-    monkeypatch.setattr(Command, "excused", (" was away for ", " was not simulated, because "))
+    causes = " was away for ", " was not simulated, because ", " was lost with every disk"
+    monkeypatch.setattr(Command, "excused", causes)
 
 
 @pytest.fixture
