@@ -366,7 +366,7 @@ def test_a_caller_may_have_over_a_thousand_open_files(script, policy):
     assert script(DETECTOR, body) == "[1.0]"
 
 
-def test_a_search_loads_a_file_once_for_all_its_runs_and_again_for_the_next(script, tmp_path):
+def test_a_search_tries_a_file_once_and_loads_it_for_each_run(script, tmp_path):
     (tmp_path / "detector.py").write_text(f"{DETECTOR}open('loads', 'a').write('.')")
     body = """
         import psutil
@@ -376,7 +376,7 @@ def test_a_search_loads_a_file_once_for_all_its_runs_and_again_for_the_next(scri
             search(scenario, trials, shrunk=False, workers=1)
             print(len(Path("loads").read_text()), psutil.Process().children())
     """
-    assert script(body) == "3 []\n6 []"  # two try-outs, and the host
+    assert script(body) == "3 []\n9 []"  # a trial, the run in peace, and each attack
 
 
 HERE = "import os, sys; sys.path.insert(0, os.path.dirname(__file__))"

@@ -1,83 +1,150 @@
-"""One run tests one version of the user's code, whatever is saved or built meanwhile."""
+"""One run or sweep tests one copy of the user's files, whatever is saved or built meanwhile."""
 
+import json
+import os
+import shutil
+import sqlite3
 import sys
+import zipfile
+from contextlib import closing
+from pathlib import Path
 
 import pytest
+from plug_in_scripts import ENGINES
 
-RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 320
-CRASH = "--set", 'event=[{at=270,until=290,do="crash",nodes=["isle/1"]}]'
-EARLY_CRASH = "--set", CRASH[1].replace("at=270,until=290", "at=30,until=50")
+import gridsieve
+from gridsieve import plugins
+from gridsieve.plugins import copy
+from gridsieve.runner import recording
+
+RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 80
+SWEEP = "sweep", "small.toml", "--out", "o", "--no-figures", "--rounds", 40, "--workers", 1
+CRASH = "--set", 'event=[{at=30,until=50,do="crash",nodes=["isle/1"]}]'
+MINE = "--policy", "mine.py:Mine"
+# Somebody else's process makes the edit, once a controller has got to round 5.
 POLICY = """
-import sys, threading; sys.path.insert(0, ".")
-import gains
+import ctypes, importlib, os, sys, threading
+from pathlib import Path
 from gridsieve.control.screened import Screened
-WEIGHTS = open("weights")
-threading.Thread(target=threading.Event().wait, daemon=True).start()
+sys.path.insert(0, os.path.dirname(__file__))
+TEXT = "one"
+{top}
 
 class Mine(Screened):
-    def prepare(self, own, message):
-        if own.round > 5 and self.site.index == 0 and self.options:
-            open(self.options.pop("edited"), "ab", 0).write(b"\\nassert False")
-        super().prepare(own, message)
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        {start}
+        open("seen", "ab", 0).write(f"{{{value}}} ".encode())
+
+    def steer(self, own, message):
+        if self.site.index == 0 and own.round >= 5 and not os.path.exists("edited"):
+            os.system("sed -i --follow-symlinks s/one/two/ mine.py gains.py data; touch edited")
+        return super().steer(own, message)
 """
-PROGRAM = """#!/bin/sh
-read _; echo ready
-while read round _ now _; do
-    [ $round = 5 ] && {{ {deed}; }}
-    echo $round $now
-done
-"""
+THREAD = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
+EVERY_WAY = {
+    "top": "from gains import X; HELD = open('data')",
+    "start": "import lab.late; BY_NAME = importlib.import_module('gains')",
+    "value": "(TEXT, X, BY_NAME.X, lab.late.read(), os.pread(HELD.fileno(), 9, 0).decode())",
+}
+NATIVE = "os.read(ctypes.CDLL(None).open(b'data', 0), 9).decode()"
 
 
-@pytest.mark.serial
-@pytest.mark.parametrize(("edited", "status"), [("mine.py", 0), ("gains.py", 3), ("weights", 3)])
-def test_a_restart_loads_the_first_version_or_ends_the_run(shell, edited, status):
-    for name, text in {"mine.py": POLICY, "gains.py": "", "weights": ""}.items():
+def write(shell, top="", start="pass", value="TEXT"):
+    (shell.folder / "lab").mkdir()
+    late = "from pathlib import Path\ndef read(): return (Path(__file__).parents[1] / 'data')"
+    files = {"gains.py": "X = 'one'", "data": "one", "lab/late.py": late + ".read_text()"}
+    files["mine.py"] = POLICY.format(top=top, start=start, value=value)
+    for name, text in files.items():
         (shell.folder / name).write_text(text)
-    options = "--policy", "mine.py:Mine", "--set", f"control.options.edited={edited}"
-    said = shell(*RUN, *CRASH, *options, expect=status).stderr
-    assert (f"{edited} has changed since the run began" in said) == bool(status)
 
 
-@pytest.mark.serial
-@pytest.mark.parametrize("round", [5, 280])
-def test_so_does_one_that_shares_its_load_and_the_weights_that_are_open(shell, round):
-    policy = "".join(line for line in POLICY.splitlines(True) if "Thread" not in line)
-    policy = policy.replace("own.round > 5", f"own.round > {round}")
-    for name, text in {"mine.py": policy, "gains.py": "", "weights": ""}.items():
-        (shell.folder / name).write_text(text)
-    options = "--policy", "mine.py:Mine", "--set", "control.options.edited=weights"
-    assert "weights has changed since" in shell(*RUN, *CRASH, *options, expect=3).stderr
+def assert_only_the_first_was_seen(shell, starts):
+    seen = (shell.folder / "seen").read_text()
+    assert "two" in (shell.folder / "data").read_text()
+    assert "two" not in seen and seen.count("one") >= starts
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only at a start")
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("more", ["", THREAD], ids=["one load", "a load for each"])
+def test_a_restart_gets_the_first_version_of_all_code_and_data(shell, engine, more):
+    write(shell, **EVERY_WAY | {"top": f"{EVERY_WAY['top']}; {more}"})
+    shell(*RUN, *CRASH, *MINE, "--engine", engine)
+    assert_only_the_first_was_seen(shell, 7 * 5)
 
 
-@pytest.mark.serial
-@pytest.mark.parametrize("method", ["__init__", pytest.param("steer", marks=TOO_LATE)])
-def test_and_one_that_imports_a_module_in_a_method(shell, method):
-    policy = "".join(line for line in POLICY.splitlines(True) if "Thread" not in line)
-    start = f"    def {method}(self, *a):\n        import gains; return super().{method}(*a)\n"
-    files = {"mine.py": policy.replace("import gains\n", "") + start, "gains.py": "X = 1"}
-    for name, text in (files | {"weights": ""}).items():
-        (shell.folder / name).write_text(text.replace("assert False", "X = 2"))
-    options = "--policy", "mine.py:Mine", "--set", "control.options.edited=gains.py"
-    assert "gains.py has changed since" in shell(*RUN, *CRASH, *options, expect=3).stderr
+def test_so_does_a_later_island(shell):
+    write(shell, **EVERY_WAY)
+    (shell.folder / "small.toml").write_text('[[island]]\nname = "a"\ncount = 2\ncontrollers = 3')
+    shell(*RUN, *MINE, "--engine", "virtual", "--workers", 1)
+    assert_only_the_first_was_seen(shell, 6 * 5)
 
 
-@pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
+def test_and_each_run_of_a_sweep_which_is_then_not_resumed_with_the_edit(shell):
+    write(shell, **EVERY_WAY)
+    shell(*SWEEP, *MINE, "--seeds", 3)
+    assert_only_the_first_was_seen(shell, 18 * 5)
+    assert "another sweep" in shell(*SWEEP, *MINE, "--seeds", 4, expect=2).stderr
+
+
 @pytest.mark.parametrize(
-    ("deed", "status"),
-    [("(cat fw.sh; echo) > new; mv new fw.sh", 3), ("touch fw.sh; echo > log", 0)],
-    ids=["rebuilt", "touched"],
+    ("start", "given"),
+    [
+        ("import gains; late = gains.X", "seed=1"),
+        ("late = open(options['table']).read()", "control.options.table=data"),
+        ("late = open('da' + 'ta').read()", 'files=["data"]'),
+    ],
+    ids=["import", "option", "files"],
 )
-def test_no_restart_runs_another_build_of_a_program(shell, engine, deed, status):
-    (shell.folder / "fw.sh").write_text(PROGRAM.format(deed=deed))
-    (shell.folder / "log").write_text("earlier")
-    program = "--set", 'program=[{nodes=["isle/1"],command=["sh","fw.sh","log"]}]'
-    with shell.start(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", engine) as run:
-        said = run.communicate()[1]
-    assert (run.returncode == 3, "fw.sh has changed since" in said) == (bool(status),) * 2
+def test_what_is_named_is_fixed_before_it_is_first_read(shell, start, given):
+    write(shell, start=f"late = ''\n        if os.path.exists('edited'): {start}", value="late")
+    shell(*RUN, *CRASH, *MINE, "--set", given, "--engine", "virtual")
+    assert_only_the_first_was_seen(shell, 1)
+
+
+def test_no_cached_bytecode_stands_in_for_the_copy_or_outlasts_it(shell, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    start = "os.system(f'{sys.executable} -m compileall -fq gains.py'); import gains"
+    write(shell, start=f"{start}; del sys.modules['gains']", value="gains.X")
+    shell(*RUN, *CRASH, *MINE, "--engine", "virtual")
+    assert_only_the_first_was_seen(shell, 7)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_an_edit_of_data_that_native_code_reads_leaves_no_verdict(shell, engine):
+    write(shell, value=NATIVE)
+    given = "--set", "control.options.table=data", "--engine", engine
+    assert "data has changed since" in shell(*RUN, *CRASH, *MINE, *given, expect=3).stderr
+
+
+def test_and_ends_a_sweep_without_that_run(shell):
+    write(shell, value=NATIVE)
+    said = shell(*SWEEP, *MINE, "--set", 'files=["data"]', "--seeds", 3, expect=3).stderr
+    assert "data has changed since" in said and not (shell.folder / "o/finished.jsonl").exists()
+
+
+def test_so_does_an_edit_of_a_file_that_is_too_large_to_copy(shell):
+    write(shell, start="try: open('large').close()\n        except Exception: pass")
+    with (shell.folder / "large").open("wb") as large:
+        large.truncate(copy.MOST_BYTES + 1)
+    mine = shell.folder / "mine.py"
+    mine.write_text(mine.read_text().replace("touch edited", "touch edited; echo >> large"))
+    said = shell(*RUN, *CRASH, *MINE, "--engine", "virtual", expect=3).stderr
+    assert "large has changed since" in said
+
+
+@pytest.mark.parametrize("saving", ["open('data', 'w')", "open(name := 'new', 'w')"])
+def test_a_restart_reads_what_the_plug_in_has_itself_saved(shell, saving):
+    save = f"name = 'data'; {saving}.write(text + '+'); os.replace(name, 'data')"
+    write(shell, start=f"text = open('data').read(); {save}", value="text.count('+')")
+    shell(*RUN, *CRASH, *MINE, "--set", "control.options.state=data", "--engine", "virtual")
+    assert (shell.folder / "seen").read_text().split() == list("0123456")
+
+
+def test_a_module_that_each_load_generates_is_no_edit(shell):
+    write(shell, "open('gains.py', 'w').write('X = \"made\"'); from gains import X", value="X")
+    shell(*RUN, *MINE, "--engine", "virtual")
+    assert set((shell.folder / "seen").read_text().split()) == {"made"}
 
 
 @pytest.mark.serial
@@ -92,94 +159,127 @@ def test_a_restart_loads_the_first_version_of_an_attack(shell):
     shell(*RUN, "--set", CRASH[1].replace("[{", lie))
 
 
-@pytest.mark.serial
-def test_a_module_that_each_load_generates_is_no_edit(shell):
-    making = "open('gains.py', 'ab', 0).write(b'#')"
-    for name, text in {"mine.py": making + POLICY, "gains.py": "", "weights": ""}.items():
-        (shell.folder / name).write_text(text)
-    shell(*RUN[:-1], 80, *EARLY_CRASH, "--policy", "mine.py:Mine")
-
-
-def test_a_later_island_of_a_virtual_run_gets_the_first_version(shell):
-    head = "from gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
-    edit = "  def steer(self, *a): open('b.py', 'w').close(); return super().steer(*a)"
-    (shell.folder / "a.py").write_text(head + edit)
-    (shell.folder / "b.py").write_text(head + "  pass")
-    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
-    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
-    shell(*RUN[:-1], 80, "--engine", "virtual", "--workers", 1)
-    assert not (shell.folder / "b.py").read_text()
-
-
-def test_no_restart_runs_another_version_of_a_scripts_module(shell):
-    (shell.folder / "gains.py").write_text("X = 1")
-    (shell.folder / "fw.py").write_text(
-        "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
-        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
-        "    if round == '5': open('gains.py', 'ab', 0).write(b'0')\n"
-    )
-    program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
-    said = shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", "virtual", expect=3).stderr
-    assert "gains.py has changed since" in said
-
-
-@pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
-def test_but_a_script_may_generate_its_module_at_each_start(shell, engine):
-    (shell.folder / "gains.py").write_text("X = 1")
-    (shell.folder / "fw.py").write_text(
-        "open('gains.py', 'ab', 0).write(b'#')\n"
-        "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
-        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
-    )
-    program = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
-    shell(*RUN[:-1], 80, *EARLY_CRASH, *program, "--engine", engine)
-
-
-SCRIPT = """
-open("fw/made.py", "ab", 0).write(b"#")
-import sys; sys.path += [".", "fw"]
-import gains, made
+SCRIPT = """#!{python}
+import os, sys
+sys.path.append(".")
+import gains
+HERE = os.path.dirname(__file__)
+print("one", gains.X, open(sys.argv[1]).read(), file=open("seen", "a"), flush=True)
+for log in sys.argv[2], f"{{HERE}}/beside":
+    print("line", file=open(log, "a"), flush=True)
 input(); print("ready", flush=True)
 for line in sys.stdin:
-    round, _, now, *_ = line.split(); print(round, now, flush=True)
-    if round == "5": open(gains.__file__, "ab", 0).write(b"0")
+    round, _, now, *_ = line.split()
+    if int(round) >= 5 and not os.path.exists("edited"):
+        os.system("sed -i s/one/two/ fw/main.py fw/gains.py gains.py data 2>&-; touch edited")
+    print(round, now, flush=True)
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="that module is not watched")
 
 
-def said_by(shell, *words):
-    with shell.start(*RUN[:-1], 80, "--engine", "virtual", *words) as run:
-        said = run.communicate()[1]
-    if run.returncode == 2:
-        pytest.fail(said)
-    return said
+def program(shell, words, module="fw/gains.py"):
+    (shell.folder / "fw").mkdir()
+    files = {module: "X = 'one'", "data": "one", "log": "earlier\n"}
+    for name, text in (files | {"fw/main.py": SCRIPT.format(python=sys.executable)}).items():
+        (shell.folder / name).write_text(text)
+    (shell.folder / "fw/main.py").chmod(0o755)
+    (shell.folder / "link").symlink_to("fw/main.py")
+    command = json.dumps([*words, "data", "log"])
+    return "--set", f'program=[{{nodes=["isle/1"],command={command},timeout_s=60}}]'
 
 
 @pytest.mark.parametrize(
-    ("words", "module"),
+    ("words", "engine"),
     [
-        ('"fw/main.py"', "fw/gains.py"),
-        pytest.param('"fw/main.py"', "gains.py", marks=UNSEEN),
-        pytest.param('"-m", "fw.main"', "gains.py", marks=UNSEEN),
+        (["./fw/main.py"], "virtual"),
+        (["./link"], "virtual"),
+        ([sys.executable, "fw/main.py"], "virtual"),
+        pytest.param(["./fw/main.py"], "live", marks=pytest.mark.serial),
     ],
-    ids=["beside", "elsewhere", "by name"],
 )
-def test_a_module_that_it_generates_hides_no_edit_of_another(shell, words, module):
-    (shell.folder / "fw").mkdir()
-    (shell.folder / module).write_text("X = 1")
-    (shell.folder / "fw" / "made.py").touch()
-    (shell.folder / "fw" / "main.py").write_text(SCRIPT)
-    program = f'program=[{{nodes=["isle/1"],command=["{sys.executable}",{words}]}}]'
-    assert "gains.py has changed since" in said_by(shell, *EARLY_CRASH, "--set", program)
+def test_a_programs_restart_runs_the_first_build_and_its_logs_lose_nothing(shell, words, engine):
+    shell(*RUN, *CRASH, *program(shell, words), "--engine", engine)
+    assert_only_the_first_was_seen(shell, 2 * 3)
+    assert (shell.folder / "log").read_text().split() == ["earlier", "line", "line"]
+    beside = "beside" if words == ["./link"] else "fw/beside"
+    assert (shell.folder / beside).read_text().split() == ["line", "line"]
 
 
-@UNSEEN
-def test_nor_does_a_later_virtual_island_import_an_edited_module(shell):
-    head = "from gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
-    edit = "  def steer(self, *a): open('gains.py', 'ab', 0).write(b'0'); return super().steer(*a)"
-    (shell.folder / "a.py").write_text(head + edit)
-    (shell.folder / "b.py").write_text(head + "  import sys; sys.path.append('.'); import gains")
-    (shell.folder / "gains.py").write_text("X = 1")
-    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
-    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
-    assert "gains.py has changed since" in said_by(shell, "--workers", 1)
+@pytest.mark.parametrize(
+    "words", [[sys.executable, "fw/main.py"], [sys.executable, "-m", "fw.main"]]
+)
+def test_an_edit_of_a_module_that_it_takes_from_the_working_folder_leaves_no_verdict(shell, words):
+    given = program(shell, words, "gains.py")
+    said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
+    assert ".py has changed since" in said
+
+
+def held_by(shell, folder="o"):
+    with zipfile.ZipFile(shell.folder / folder / "code.zip") as archive:
+        paths = (name.removeprefix("files") for name in archive.namelist()[1:])
+        return {os.path.relpath(path, shell.folder) for path in paths}
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_run_folder_holds_what_was_named_and_no_secret(shell, engine):
+    write(shell, "import gains; open('token').read(); open('.env').read()", "import lab.late")
+    for name in "token", ".env", "id_rsa", "unused.py", "model/a", "model/.git/config", "notes/b":
+        (shell.folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (shell.folder / name).write_text("secret")
+    with (shell.folder / "large").open("wb") as large:
+        large.truncate(copy.MOST_BYTES + 1)
+    options = 'control.options={a="gains.py",b=".env",c="notes",d="large",e=".",f="small.toml"}'
+    shell(*RUN, *MINE, "--set", options, "--set", 'files=["model"]', "--engine", engine)
+    assert held_by(shell) == {"mine.py", "gains.py", "lab/late.py", "model/a", "small.toml"}
+    shell("export", "o", "--out", "set")
+    assert not list((shell.folder / "set").rglob("*.zip"))
+    with (shell.folder / "o/code.zip").open("ab") as archive:
+        archive.write(b".")
+    assert "code.zip is damaged" in shell("verify", "o", expect=3).stdout
+
+
+def test_the_stored_copy_runs_once_the_originals_are_gone(shell, tmp_path_factory, monkeypatch):
+    record = "self.note = lambda own: own.record(repr(" + EVERY_WAY["value"] + "), 1)"
+    write(shell, EVERY_WAY["top"], f"{EVERY_WAY['start']}; {record}")
+    mine = shell.folder / "mine.py"
+    mine.write_text(mine.read_text().replace("        if self.site", "        self.note(own)\n#"))
+    mine.write_text("".join(one for one in mine.read_text().splitlines(True) if "sed -" not in one))
+    shell(*RUN, *MINE, "--set", 'files=["data"]', "--engine", "virtual")
+    monkeypatch.chdir(tmp_path_factory.mktemp("reader"))
+    first = gridsieve.open_run(shutil.move(shell.folder / "o", "o"))
+    shutil.rmtree(shell.folder)
+    with plugins.stored(first.folder):
+        recording.record(first.scenario, Path("again"), engine="virtual")
+    again = gridsieve.open_run("again")
+    assert again.table("scores").num_rows and again.table("scores") == first.table("scores")
+    assert not shell.folder.exists()
+
+
+def digests_of(options):
+    tables = {"island": [{"controllers": 3}], "control": {"options": options}}
+    scenario = gridsieve.build(tables, policy="mine.py:Mine")
+    with plugins.fixed(scenario):
+        return plugins.digests(scenario)[1]
+
+
+def test_an_option_may_name_a_file_in_the_home_folder(shell, monkeypatch):
+    write(shell)
+    monkeypatch.chdir(shell.folder)
+    monkeypatch.setenv("HOME", str(shell.folder))
+    assert digests_of({"a": "~/data"})["~/data"] == digests_of({"a": "data"})["data"]
+
+
+def test_an_edit_that_is_still_in_sqlites_log_counts(shell, monkeypatch):
+    write(shell)
+    monkeypatch.chdir(shell.folder)
+    with closing(sqlite3.connect("g.db", isolation_level=None)) as editor:
+        editor.execute("pragma journal_mode = wal")
+        before = digests_of({"g": "g.db"})
+        editor.execute("select * from sqlite_master")
+        assert digests_of({"g": "g.db"}) == before
+        editor.execute("create table gains (x)")
+        assert digests_of({"g": "g.db"}) != before
+
+
+def test_a_listed_file_that_is_missing_is_refused(shell):
+    said = shell(*RUN, "--set", 'files=["modle"]', expect=2).stderr
+    assert "there is no file or folder 'modle'" in said

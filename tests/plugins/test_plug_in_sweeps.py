@@ -140,20 +140,6 @@ def test_nor_after_a_link_to_its_folder_was_moved(script, tmp_path, far, monkeyp
     assert "holds another sweep" in script(*parts)
 
 
-def test_a_run_during_which_a_far_module_was_edited_is_not_kept(script, tmp_path, far):
-    editing = "import model; print(file=open(model.__file__, 'a'))"
-    (tmp_path / "detector.py").write_text(DETECTOR + FAR.replace("IMPORT", editing))
-    assert f"{far} changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
-    assert not (tmp_path / "out/finished.jsonl").exists()
-
-
-def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):
-    editing = "        if own.round == 30: print(file=open(__file__, 'a'))\n"
-    (tmp_path / "detector.py").write_text(DETECTOR + editing)
-    assert "changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 1))")
-    assert not (tmp_path / "out/finished.jsonl").exists()
-
-
 def test_a_sweep_takes_imports_that_it_cannot_follow(script, tmp_path):
     with zipfile.ZipFile(tmp_path / "lib.zip", "w") as archive:
         archive.writestr("zipped.py", "")

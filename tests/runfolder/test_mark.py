@@ -50,7 +50,9 @@ def test_a_plug_in_counts_by_its_content_and_not_by_its_folder(tmp_path):
     for name, text in ("a", "one"), ("b", "one"), ("c", "two"):
         (tmp_path / name).mkdir()
         (tmp_path / name / "p.py").write_text(text)
-        digests.append(plugins.digests([f"{tmp_path / name}/p.py:P"]))
+        scenario = pair(control={"policy": f"{tmp_path / name}/p.py:P"})
+        with plugins.fixed(scenario):
+            digests.append(plugins.digests(scenario))
     assert digests[0] == digests[1] != digests[2]
 
 
@@ -62,11 +64,3 @@ def test_a_virtual_run_is_named_by_what_it_follows_from(tmp_path):
         assert json.loads((tmp_path / name / "run.json").read_text())["run"] == marks[-1].run
     assert marks[0] == marks[1] and marks[0].version.startswith(gridsieve.__version__)
     assert difference(marks[0], marks[2]).startswith("another run")
-
-
-def test_before_a_run_each_host_must_have_the_files_that_another_has():
-    lacking = replace(OURS, run="")
-    having = replace(lacking, files={"table.csv": "11"})
-    assert "table.csv" in difference(lacking, having)
-    assert "table.csv" in difference(having, lacking)
-    assert difference(having, OURS) is None  # the run has made it

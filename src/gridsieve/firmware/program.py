@@ -10,7 +10,7 @@ import signal
 import subprocess
 import time
 import weakref
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -22,7 +22,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins.identity import Builds
+from gridsieve.plugins import fixing, view
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
@@ -49,6 +49,8 @@ def check(scenario: Scenario) -> None:
     """Refuse a program that could not be started. None is started here."""
     for number, program in enumerate(scenario.programs):
         path = program.command[0]
+        if (copy := fixing.current()) and copy.is_whole:
+            continue  # it has passed where the copy was made
         if not os.path.isfile(path):
             raise InputError(f"program[{number}].command: there is no file {path}; is it built?")
         if not os.access(path, os.X_OK):
@@ -66,13 +68,12 @@ def of_node(scenario: Scenario, node: str) -> Program | None:
 
 
 def start(
-    scenario: Scenario, site: Site, policy: Policy, pipes: "Pipes | None", builds: Builds | None
+    scenario: Scenario, site: Site, policy: Policy, pipes: "Pipes | None"
 ) -> "ProgramProcess | None":
     """This node's program, ready for its first round, if it has one."""
     if (program := of_node(scenario, site.name)) is None:
         return None
-    with builds.starting(program.command) if builds else nullcontext():
-        process = ProgramProcess(pipes or Pipes(program), site, isinstance(policy, Screened))
+    process = ProgramProcess(pipes or Pipes(program), site, isinstance(policy, Screened))
     if pipes:
         pipes.kept = process
     return process
@@ -234,7 +235,10 @@ class ProgramProcess:
         self.close = weakref.finalize(self, _end, group, pipes)
         try:
             self._process = subprocess.Popen(
-                pipes.program.command, stdin=stdin, stdout=stdout, process_group=keeper.pid
+                view.command(pipes.program.command),
+                stdin=stdin,
+                stdout=stdout,
+                process_group=keeper.pid,
             )
         except OSError as error:
             cause = f"could not be run: {error.strerror}"

@@ -1,37 +1,44 @@
-"""Users' policies, attacks and plants: finding them by name, and the processes that run them."""
+"""Users' policies, attacks and plants: the copy of their files, and the processes that run them."""
 
+from gridsieve.plugins.copy import Copy
+from gridsieve.plugins.fixing import attachments, current, digests, fixed, received, stored
 from gridsieve.plugins.hosts import (
-    digests,
     hosted,
     hosting,
+    import_libraries,
     needs_fork,
     needs_fresh,
-    needs_one_load,
-    reached,
+    rehearser,
     share,
     try_out,
 )
-from gridsieve.plugins.identity import named_files
-from gridsieve.plugins.loading import POLICIES, START_S, failure, files, load, policy, specs
-from gridsieve.plugins.probes import be_silent
+from gridsieve.plugins.loading import POLICIES, START_S, failure, load, policy
+from gridsieve.plugins.named import files, has_users_code, specs
+from gridsieve.plugins.view import enter
 
 __all__ = [
     "POLICIES",
     "START_S",
-    "be_silent",
+    "Copy",
+    "attachments",
+    "current",
     "digests",
+    "enter",
     "failure",
     "files",
+    "fixed",
+    "has_users_code",
     "hosted",
     "hosting",
+    "import_libraries",
     "load",
-    "named_files",
     "needs_fork",
     "needs_fresh",
-    "needs_one_load",
     "policy",
-    "reached",
+    "received",
+    "rehearser",
     "share",
     "specs",
+    "stored",
     "try_out",
 ]

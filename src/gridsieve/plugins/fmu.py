@@ -20,8 +20,8 @@ from fmpy.fmi2 import fmi2Fatal, fmi2Warning
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
+from gridsieve.plugins.closing import MOST_SNAPSHOT, ClosingPlant
 from gridsieve.plugins.fmu_variables import Values, Variables
-from gridsieve.plugins.plants import MOST_SNAPSHOT, ClosingPlant
 from gridsieve.system import processes
 from gridsieve.system.children import Ended, Helper
 

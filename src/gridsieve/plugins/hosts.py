@@ -5,31 +5,28 @@ interpreters, so it has only what is on disk. No file ever runs in the caller's 
 """
 
 import hashlib
-import math
 import os
 import sys
 import threading
-import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from importlib import import_module
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import imports, probes
-from gridsieve.plugins.identity import Stamps
-from gridsieve.plugins.loading import KEPT, START_S, files, load, note_logs, specs
+from gridsieve.plugins import fixing, trial, view
+from gridsieve.plugins.copy import Copy
+from gridsieve.plugins.loading import START_S, load, note_logs
+from gridsieve.plugins.named import files, is_users, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
-from gridsieve.system import kernel, processes, threads, workers
+from gridsieve.system import processes, threads, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
-
-
-class _Process:
-    is_host = False  # it is there for one set of files, and may run them itself
-    has_loaded = False  # those
 
 
 class _Kept(threading.local):
@@ -40,9 +37,7 @@ class _Kept(threading.local):
 
 
 _kept = _Kept()
-RESTART_CHECKS: list[Callable[[], None]] = []  # each raises if what a restart has read has changed
-_reached: dict[Path, dict[str, Path]] = {}  # as each file's last try-out found it
-_empties: dict[str, bool] = {}  # likewise, whether it keeps a log in mode "w"
+_is_host = False
 os.register_at_fork(after_in_child=lambda: vars(_kept).clear())
 
 
@@ -56,49 +51,79 @@ def needs_fresh(scenario: Scenario) -> bool:
     return bool(files(scenario)) and not needs_fork(scenario) and not processes.is_claimed()
 
 
-def needs_one_load(scenario: Scenario) -> bool:
-    """Whether a second load would empty and overwrite the log of the first."""
-    return any(map(_empties.get, files(scenario)))
+def rehearser(scenario: Scenario) -> Helper:
+    """A process in which the scenario's plug-ins can be tried in silence."""
+    begin = partial(trial.begin, fixing.current(), scenario.seed)
+    return Helper(begin, fresh=needs_fresh(scenario))
 
 
-def try_out(scenario: Scenario, check: Callable[[Scenario], object], is_first: bool = True) -> None:
+def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> bool:
     """Call `check`, which loads the scenario's plug-ins, where that cannot harm the caller.
 
     Each file is first run alone. One that ends its process is refused. So are two that mean
-    different modules by one name, since a process has only one. A module that a trial
-    generates is output only if a second one generates it again.
+    different modules by one name, since a process has only one.
+    Returns False if the same files have passed with the same options, and nothing was called.
     """
-    named = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
-    untried = [] if _Process.has_loaded else [file for file in named if file in files(scenario)]
-    meant: dict[str, Path] = {}
-    keeps, began, made = _Process.is_host, time.time(), set[str]()
     for spec in filter(classes.is_spec, specs(scenario)):
         note_logs(spec)
-    for file in untried:
-        with Helper(probes.be_silent, fresh=needs_fresh(scenario)) as helper:
+    by_file = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
+    untried = [spec for file, spec in by_file.items() if file in files(scenario)]
+    copy, key = fixing.current(), _trial_key(scenario)
+    if copy is None or not untried:
+        check(scenario)
+        return True
+    if key in copy.traits.tried:
+        return False
+    meant: dict[str, str] = {}
+    for spec in untried:
+        with rehearser(scenario) as helper:
             try:
-                inherited = helper.call(probes.emptied)
-                draws = helper.call(probes.first_draws, named[file], timeout_s=START_S)
-                _empties[file] = bool(helper.call(probes.emptied) - inherited)
-                keeps = keeps and draws is not None and probes.are_seeded(named[file], draws)
-                found = helper.call(imports.local_imports, Path(file).resolve(), timeout_s=START_S)
-                _refuse_namesakes(named[file], found, meant)
-                for name, path in helper.call(probes.modules_in, named[file], found).items():
-                    if probes.is_generated(path, began):
-                        made.add(name)
-                    else:
-                        found[name] = path
-                _reached[Path(file)] = found
-                if file == untried[-1]:
+                found = helper.call(trial.observe, spec, timeout_s=START_S)
+                _refuse_namesakes(spec, found.modules, meant)
+                if spec == untried[-1]:
                     helper.call(check, scenario, timeout_s=START_S)
             except Ended as ended:
-                words = f"plug-in {named[file]} {ended.how} while it was being loaded"
+                words = f"plug-in {spec} {ended.how} while it was being loaded"
                 raise SimulatorError(words) from None
-    if made and is_first:
-        try_out(scenario, check, False)
-    elif keeps or not untried:
-        check(scenario)
-        _Process.has_loaded = keeps
+        with copy.learning() as traits:
+            traits.logs += found.logs
+            traits.has_numpys_generators |= found.has_numpys_generators
+            traits.libraries[spec] = trial.libraries(found), found.environment
+    with copy.learning() as traits:
+        traits.tried.append(key)
+    return True
+
+
+def _trial_key(scenario: Scenario) -> str:
+    lies = {repr((one.attack, one.options)) for one in scenario.events if ":" in (one.attack or "")}
+    policies = [scenario.control_of(island).policy for island in scenario.islands]
+    given = specs(scenario), sorted(lies), scenario.programs, policies
+    return hashlib.sha256(ascii(given).encode()).hexdigest()
+
+
+def _refuse_namesakes(spec: str, modules: dict[str, str], meant: dict[str, str]) -> None:
+    """Two copies of a module are one, unless they may look around their own places."""
+    for name, file in modules.items():
+        other = meant.setdefault(name, file)
+        if other != file and is_users(file) and not os.path.samefile(file, other):
+            text = Path(file).read_bytes()
+            if text != Path(other).read_bytes() or b"__file__" in text:
+                raise InputError(
+                    f"plug-in {spec} imports {name} from {file}, and another plug-in from {other}. "
+                    "Rename one of those, or give the plug-ins to a sweep as its variants"
+                )
+
+
+def import_libraries(copy: Copy | None, named: list[str]) -> None:
+    """Those that these plug-ins import, so that each later load in a fork finds them there."""
+    known = copy.traits.libraries if copy else {}
+    for modules, environment in (known[spec] for spec in named if spec in known):
+        os.environ.update(environment)
+        for name, origin in modules.items():
+            with suppress(Exception):  # the load itself says what is wrong
+                if name not in sys.modules and (spec := find_spec(name)) and spec.origin == origin:
+                    import_module(name)
+    threads.pause_openmp()
 
 
 def share(spec: str) -> bool:
@@ -106,86 +131,49 @@ def share(spec: str) -> bool:
 
     Each cannot, if it takes something that only one process can have, such as a port or a lock.
     """
-    if ":" in spec and not classes.is_spec(spec):
-        with Helper(probes.be_silent) as helper:
-            began, inherited = time.time(), helper.call(probes.locked)
-            is_shared = helper.call(probes.survives_a_fork, spec, True)
-            if not (is_shared or helper.call(probes.locked) - inherited) and probes.loads_again(
-                spec
-            ):
-                keep(spec.rpartition(":")[0], helper.call(probes.being_read), began)
+    if ":" not in spec or classes.is_spec(spec) or view.current is None:
+        return True
+    begin = partial(trial.begin, view.current.copy, view.current.seed)
+    with Helper(begin) as first:
+        found = first.call(trial.observe, spec)
+        if not (found.survives_a_fork or found.is_exclusive):
+            with Helper(begin) as second, suppress(InputError, Ended):
+                second.call(trial.observe, spec)
                 return False
-        before = kernel.open_descriptors()
-        load(spec, object)
-        threads.pause_openmp()
-        left_open = Stamps(f"/proc/self/fd/{at}" for at in {*kernel.read_files()} - before)
-        RESTART_CHECKS.append(left_open.require)
+    load(spec, object)
+    threads.pause_openmp()
     return True
 
 
-def keep(file: str, data: list[str], began: float = math.inf) -> None:
-    """Have later forks load a file as it is now, and with these data and its modules unchanged."""
-    path = Path(file).resolve()
-    text = path.read_bytes()
-    modules = imports.local_imports(path)
-    needed = [*data, *(str(modules[name]) for name in modules.keys() - sys.modules.keys())]
-    stamps = Stamps(one for one in needed if not probes.is_generated(one, began))
-
-    def kept() -> bytes:
-        stamps.require()
-        return text
-
-    KEPT.setdefault(path, kept)
-
-
-def _refuse_namesakes(spec: str, found: dict[str, Path], meant: dict[str, Path]) -> None:
-    """Two copies of a module are one, unless they may look around their own places."""
-    for name, file in found.items():
-        other, text = meant.setdefault(name, file), file.read_bytes()
-        if not file.samefile(other) and (text != other.read_bytes() or b"__file__" in text):
-            raise InputError(
-                f"plug-in {spec} imports {name} from {file}, and another plug-in from {other}. "
-                "Rename one of those, or give the plug-ins to a sweep as its variants"
-            )
-
-
-def reached(file: str | Path) -> dict[str, Path]:
-    """The local modules that a file imports. Only a try-out sees what it adds to the path."""
-    found = _reached.get(Path(file))
-    return imports.local_imports(Path(file)) if found is None else found
-
-
-def digests(named: Iterable[str]) -> dict[str, str]:
-    """Of each spec's file and the local modules that it imports, whatever folder it is in."""
-    found: dict[str, str] = {}
-    for spec in named:
-        name, file = Path(spec).name, Path(spec.rpartition(":")[0])
-        if file.is_file():  # a class has none, and a missing one is refused by whoever loads it
-            namesakes = found.get(name, "").encode()
-            code = b"".join(map(Path.read_bytes, [file, *reached(file).values()]))
-            found[name] = hashlib.sha256(namesakes + code).hexdigest()
-    return found
-
-
 def hosted(scenario: Scenario, function: Callable[..., Result], *arguments: object) -> Result:
-    """Call a function that runs the scenario, in a process that keeps its files loaded.
+    """Call a function that runs the scenario, in a process that keeps its libraries imported.
 
-    That saves loading them for each of many short runs. The host stays until this thread needs
-    other files, or leaves `hosting`. The function may change its folder, for programs too.
+    That saves importing them for each of many short runs. The host stays until this thread needs
+    other files, or leaves `hosting`.
     """
     needed = files(scenario)
-    if _Process.is_host or needs_fork(scenario) or not (needed or scenario.programs):
-        return function(*arguments)
-    if _kept.helper is None or _kept.files != needed or _kept.helper.process.poll() is not None:
-        _dismiss()
-        _kept.helper, _kept.files = Helper(_be_host, fresh=not processes.is_claimed()), needed
-    return _kept.helper.call(function, *arguments)
+    with fixing.fixed(scenario) as copy:
+        if _is_host or needs_fork(scenario) or not needed:
+            return function(*arguments)
+        if _kept.helper is None or _kept.files != needed or _kept.helper.process.poll() is not None:
+            _dismiss()
+            _kept.helper, _kept.files = Helper(_be_host, fresh=not processes.is_claimed()), needed
+        work = partial(function, *arguments)
+        result: Result = _kept.helper.call(_in_host, copy, specs(scenario), work)
+        return result
 
 
 def _be_host() -> None:
+    global _is_host
+    _is_host = True
     processes.claim_interpreter()
-    _Process.is_host = True
     workers.spare_pages()
+
+
+def _in_host(copy: Copy | None, named: list[str], work: Callable[[], Result]) -> Result:
+    import_libraries(copy, named)
+    with fixing.using(copy):
+        return work()
 
 
 def _dismiss() -> None:
@@ -195,10 +183,11 @@ def _dismiss() -> None:
 
 
 @contextmanager
-def hosting() -> Iterator[None]:
-    """No host outlasts this block, so the next one reads the files again."""
+def hosting() -> Iterator[Copy]:
+    """All runs in this block test one copy of the user's files, and no host outlasts it."""
     _dismiss()
-    try:
-        yield
-    finally:
-        _dismiss()
+    with fixing.new_copy() as copy:
+        try:
+            yield copy
+        finally:
+            _dismiss()

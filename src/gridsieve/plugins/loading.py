@@ -5,8 +5,7 @@ import hashlib
 import io
 import sys
 import traceback
-from collections.abc import Callable
-from functools import cache
+from contextlib import nullcontext
 from importlib.util import find_spec
 from pathlib import Path
 from types import FunctionType, ModuleType
@@ -18,6 +17,7 @@ from gridsieve.control.defences import Observer, Screening, Trust
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.plugins import draws, view
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.plants import FMU_SUFFIX
@@ -28,7 +28,7 @@ T = TypeVar("T")
 _MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
 
-KEPT: dict[Path, Callable[[], bytes]] = {}  # gives a file's text as it was when the run began
+_loaded: dict[Path, dict[str, Any]] = {}
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -50,19 +50,6 @@ def policy(scenario: Scenario) -> type[Policy]:
 def detects(kind: type[Policy]) -> bool:
     """Whether it has a ``judge`` of the user's."""
     return all(kind.judge is not ours.judge for ours in POLICIES.values())
-
-
-def specs(scenario: Scenario) -> list[str]:
-    """Each plug-in that the scenario names: a ``file.py:Class``, or a class of the caller's."""
-    policies = (scenario.control_of(island).policy for island in scenario.islands)
-    names = [*policies, *(event.attack or "" for event in scenario.events)]
-    names += [island.plant or "" for island in scenario.islands]
-    return [name for name in dict.fromkeys(names) if ":" in name]
-
-
-def files(scenario: Scenario) -> list[str]:
-    named = (spec for spec in specs(scenario) if not classes.is_spec(spec))
-    return sorted({spec.rpartition(":")[0] for spec in named})
 
 
 def load(spec: str, base_class: type[T]) -> type[T]:
@@ -91,12 +78,12 @@ def _given(spec: str) -> type:
 
 def _defined(spec: str) -> type:
     file, _, name = spec.rpartition(":")
-    if not (Path(file).is_file() or Path(file).resolve() in KEPT):
+    if not (view.has(file) or Path(file).is_file()):
         raise InputError(f"plug-in {spec}: there is no file {file}")
     if file.endswith(FMU_SUFFIX):
         return _unit(spec, Path(file))
     try:
-        names = _run(Path(file).resolve())
+        names = _run(view.place(file), file)
     except Exception as error:
         raise InputError(str(failure(spec, error))) from None
     if not isinstance(found := names.get(name), type):
@@ -114,17 +101,19 @@ def _unit(spec: str, file: Path) -> type:
     return fmu.plant_class(file)
 
 
-@cache
-def _run(path: Path) -> dict[str, Any]:
+def _run(path: Path, file: str) -> dict[str, Any]:
     """Runs a file once in a process, as a module in which annotations can be looked up."""
+    if path in _loaded:
+        return _loaded[path]
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
     before = _buffered()
-    exec(compile(KEPT.get(path, path.read_bytes)(), path, "exec"), vars(module))
+    with draws.alike(view.current.seed) if view.current else nullcontext():
+        exec(compile(view.read(file), path, "exec"), vars(module))
     children.LOGS.update(_buffered() - before)
     children.flush_output()  # or each fork would repeat it
-    return vars(module)
+    return _loaded.setdefault(path, vars(module))
 
 
 def note_logs(spec: str) -> None:

@@ -12,6 +12,7 @@ from gridsieve.errors import SimulatorError
 from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
 from gridsieve.plant.grid import Plant
 from gridsieve.plant.model import AT_CEILING, AT_FLOOR, Model
+from gridsieve.plugins.closing import MOST_SNAPSHOT, ClosingPlant
 from gridsieve.plugins.loading import failure, load
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.scenario.schedule import Schedule
@@ -20,7 +21,6 @@ Result = TypeVar("Result")
 
 _MOST_VOLTAGE = 10.0  # per unit; beyond it, an integrator has diverged or a unit is wrong
 _MOST_CURRENT = 1000.0  # the same, of all the island's ratings together
-MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
 _LOADS = ("load_w", "load_a", "load_siemens")
 _AT_LIMIT = 1e-6  # of a share
 
@@ -55,13 +55,6 @@ def _inputs(
         load_siemens=[kw * a_per_kw / volts for kw in now.resistance_kw],
         closed=[not openings for openings in now.openings],
     )
-
-
-class ClosingPlant(CustomPlant):
-    """One that must be told when its run is over."""
-
-    def close(self) -> None:
-        raise NotImplementedError
 
 
 class CustomModel(Model):

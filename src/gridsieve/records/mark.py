@@ -32,11 +32,6 @@ def difference(ours: Mark, theirs: Mark) -> str | None:
     for name, digest in theirs.files.items():
         if _differ(digest, ours.files.get(name)):
             return f"another version of the file {name}"
-        if ours.version and not ours.run and name not in ours.files:
-            return f"the file {name}, which is missing on the host that joins"
-    if theirs.version and not (ours.run or theirs.run):  # later, the run may have made it
-        for name in ours.files.keys() - theirs.files.keys():
-            return f"no file {name}"
     if _differ(ours.secret, theirs.secret):
         return "another secret"
     return None

@@ -47,7 +47,11 @@ def table_files(table: Path) -> list[Path]:
 
 
 def scenario_files(folder: Path) -> list[Path]:
-    return [folder / "scenario.toml", *sorted(folder.glob("profile-*.parquet"))]
+    return [
+        folder / "scenario.toml",
+        *sorted(folder.glob("profile-*.parquet")),
+        *folder.glob(names.CODE),
+    ]
 
 
 def write(folder: Path, lost: Mapping[str, str] = {}, *, sync: bool = True) -> None:

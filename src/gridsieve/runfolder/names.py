@@ -20,7 +20,8 @@ TABLES = (
     # Single files:
     *("verdicts", "events", "lies", "links", "faults", "left_out"),
 )
-SCENARIO = ("scenario.toml", "profile-*.parquet")
+CODE = "code.zip"  # the copy of the user's files
+SCENARIO = ("scenario.toml", "profile-*.parquet", CODE)
 RECORDS = (*SCENARIO, "run.json", "keys.json", "state", *(f"{name}.parquet" for name in TABLES))
 LOGS = LOG_NAMES
 TABLED = "tabled"

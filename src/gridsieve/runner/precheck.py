@@ -51,11 +51,13 @@ def _check_folder_names(scenario: Scenario) -> None:
 
 def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
-    from gridsieve import plugins
+    from gridsieve import attacks, plugins
     from gridsieve.firmware import program
 
-    program.check(scenario)
-    plugins.try_out(scenario, _load)
+    with plugins.fixed(scenario):
+        program.check(scenario)
+        if not plugins.try_out(scenario, _load):
+            attacks.check(scenario, plug_ins=False)
 
 
 def _load(scenario: Scenario) -> None:

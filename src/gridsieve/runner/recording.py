@@ -70,9 +70,11 @@ def record(
         )
     live_here = engine == "live" and hosts is None
     checked = replace(scenario, rig=None) if simulate_rig and engine == "virtual" else scenario
-    precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
-    _check_rig(checked, drive_rig)
-    with _claim(scenario, out, engine, hosts, sync):
+    with ExitStack() as exits:
+        exits.enter_context(_fixed(scenario))
+        precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
+        _check_rig(checked, drive_rig)
+        exits.enter_context(_claim(scenario, out, engine, hosts, sync))
         if engine == "virtual":
             from gridsieve.engine import virtual
 
@@ -117,6 +119,12 @@ def repeated(
     return repeat.with_measured_faults(scenario, path.parent, note)
 
 
+def _fixed(scenario: Scenario) -> AbstractContextManager[object]:
+    from gridsieve import plugins
+
+    return plugins.fixed(scenario)
+
+
 def _check_rig(scenario: Scenario, allowed: bool) -> None:
     """No scenario reaches a device by itself."""
     if (rig := scenario.rig) is None:
@@ -149,6 +157,10 @@ def _claim(
     if hosts is not None and hosts.returns_to(out):
         return nullcontext()
     text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
+    if sync:  # else nobody will look at the folder
+        from gridsieve import plugins
+
+        beside |= plugins.attachments(scenario)
     shared = hosts is not None and hosts.may_use(out, {"scenario.toml", *beside})
     if not shared:  # from here on it is a run's folder, however soon the run is killed
         beside["run.json"] = RunInfo(engine=engine).encode()

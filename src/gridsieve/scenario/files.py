@@ -132,7 +132,7 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
     for table, keys in _SELDOM_GIVEN.items():
         data[table] = {key: one for key, one in data[table].items() if one or key not in keys}
     data["event"] = [without_defaults(event, Event) for event in data["event"]]
-    for key in ("program", "rig", "expect", "disk_budget_gb"):
+    for key in ("program", "files", "rig", "expect", "disk_budget_gb"):
         if not data[key]:
             del data[key]
     return data | {"series": scenario.series}

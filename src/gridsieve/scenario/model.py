@@ -435,6 +435,7 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     converters: Converters = field(default_factory=Converters)
     limits: Limits = field(default_factory=Limits)
     programs: list[Program] = field(name="program", default_factory=list)
+    files: list[str] = []  # files and folders that the user's code reads
     rig: Rig | None = None
     expect: Expect | None = None
 

@@ -29,6 +29,14 @@ def locate(program: Program, base: Path, place: Place) -> None:
             program.command[at] = absolute(Path(found))
 
 
+def locate_files(names: list[str], base: Path, place: Place) -> list[str]:
+    """The absolute paths of the files and folders that a scenario lists for the user's code."""
+    for at, name in enumerate(names):
+        if not os.path.exists(base / os.path.expanduser(name)):
+            raise (place / at).error(f"there is no file or folder {shown(name)}")
+    return [absolute(base / os.path.expanduser(name)) for name in names]
+
+
 def check(programs: list[Program], by_name: Mapping[str, Island], place: Place) -> None:
     taken: set[str] = set()
     for number, program in enumerate(programs):

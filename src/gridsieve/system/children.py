@@ -206,14 +206,14 @@ def _holding(signals: Sequence[int]) -> Iterator[None]:
         signal.pthread_sigmask(signal.SIG_SETMASK, before)
 
 
-def reseed_numpy() -> None:
+def reseed_numpy(seed: int | None = None) -> None:
     """Do in a fork what Python does for ``random``, unless somebody has chosen the seed."""
     if numpy := sys.modules.get("numpy.random"):
         bits = numpy.get_bit_generator()
         entropy = getattr(bits.seed_seq, "entropy", None)
         is_the_systems = isinstance(entropy, int) and entropy >> 64  # which has 128 bits
         if is_the_systems and pickle.dumps(bits) == pickle.dumps(type(bits)(bits.seed_seq)):
-            numpy.set_bit_generator(type(bits)())
+            numpy.set_bit_generator(type(bits)(seed))
 
 
 def die_with(parent: int) -> None:

@@ -52,25 +52,32 @@ def trim_memory() -> None:
         malloc_trim(0)
 
 
+class Worker(Helper):
+    """A fork that has inherited a job. Items and results are pickled."""
+
+    def __init__(self, job: Callable[[Any], object]) -> None:
+        def begin() -> None:
+            global _job
+            _job = job
+            spare_pages()
+
+        super().__init__(begin)
+
+    def do(self, item: object) -> Any:
+        return self.call(_work, item)
+
+
 @contextmanager
 def pool(job: Callable[[Item], Result], count: int) -> Iterator[Callable[[Item], Future[Result]]]:
-    """Gives the function that submits an item. The workers end with the block, even in mid-job.
-
-    Workers inherit the job. Items and results are pickled.
-    """
-    helpers: list[Helper] = []
-    idle: SimpleQueue[Helper] = SimpleQueue()
+    """Gives the function that submits an item. The workers end with the block, even in mid-job."""
+    helpers: list[Worker] = []
+    idle: SimpleQueue[Worker] = SimpleQueue()
     waiters = ThreadPoolExecutor(count, "pool")  # a thread waits for each busy worker
-
-    def begin() -> None:
-        global _job
-        _job = job
-        spare_pages()
 
     def call(item: Item) -> Result:
         helper = idle.get()
         try:
-            result: Result = helper.call(_work, item)
+            result: Result = helper.do(item)
             return result
         finally:
             idle.put(helper)
@@ -78,7 +85,7 @@ def pool(job: Callable[[Item], Result], count: int) -> Iterator[Callable[[Item],
     with ExitStack() as exits:
         try:
             for _ in range(count):
-                helpers.append(exits.enter_context(Helper(begin)))
+                helpers.append(exits.enter_context(Worker(job)))
                 idle.put(helpers[-1])
             yield lambda item: waiters.submit(call, item)
         finally:

@@ -1,18 +1,9 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
-import math
-import os
-import sqlite3
-from contextlib import closing
-
 import pytest
 from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
 
-from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
-from gridsieve.plugins import opens
-from gridsieve.plugins.data import Reads
-from gridsieve.plugins.identity import Writes, named_files, noted_outputs, output_noter
 
 pytestmark = pytest.mark.serial
 
@@ -82,10 +73,7 @@ class Mine(Screened):
 FOLDER = "--spread", "--policy", "mine.py:Mine", "--set", 'control.options={model="model"}'
 
 
-AS_OUTPUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like output")
-
-
-@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=AS_OUTPUT)])
+@pytest.mark.parametrize("is_new", [False, True])
 def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
     part, write, tmp_path, is_new
 ):
@@ -117,7 +105,7 @@ def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
     first.ends(0, 1)
 
 
-def in_two_homes(part, tmp_path, theirs, policy, *more):
+def in_two_homes(part, tmp_path, theirs, policy, *options):
     hosts = []
     for index, gains in enumerate(["1", theirs]):
         (model := tmp_path / f"home-{index}" / "model").mkdir(parents=True)
@@ -127,7 +115,8 @@ def in_two_homes(part, tmp_path, theirs, policy, *more):
         (model.parent / "mine.py").write_text(
             "import os; os.chdir(os.path.dirname(__file__))" + policy
         )
-        hosts.append(part(index, 2, *FOLDER, "--policy", f"{model.parent}/mine.py:Mine", *more))
+        policy_here = "--policy", f"{model.parent}/mine.py:Mine"
+        hosts.append(part(index, 2, "--spread", *policy_here, *(options or FOLDER[-2:])))
     return hosts
 
 
@@ -139,11 +128,11 @@ def test_nor_does_a_run_begin_with_one(part, write, tmp_path, theirs, status):
         assert ("model/gains" in host.text) == bool(status)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts compare only at the start")
 def test_nor_is_there_a_verdict_if_they_read_it_only_later(part, write, tmp_path):
     write(scenario(40))
     late = IN_A_FOLDER.replace('"gains", ', "").replace('state", "ab", 0).write(b"more', "gains")
-    assert {host.process.wait(120) for host in in_two_homes(part, tmp_path, "2", late)} != {0}
+    hosts = in_two_homes(part, tmp_path, "2", late)
+    assert hosts[0].process.wait(120) == 3 and "List it in the scenario's `files`" in hosts[0].text
 
 
 IMPORTER = """
@@ -227,7 +216,6 @@ def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening
     first.ends(0, 1)
 
 
-@LATE
 @pytest.mark.parametrize(
     ("option", "mode"), [("model/gains", "a"), ("model", "a+")], ids=["named", "in a folder"]
 )
@@ -237,58 +225,5 @@ def test_nor_do_the_hosts_different_logs_of_an_earlier_run_bar_the_start(
     write(scenario(40))
     policy = IMPORTER.format("", f"self.log = open('model/gains', '{mode}')")
     options = "--set", f'control.options={{log="{option}"}}'
-    assert in_two_homes(part, tmp_path, "2", policy, *options)[1].process.wait(120) == 0
-
-
-@pytest.mark.parametrize(("mode", "is_output"), [("r", False), ("r+", False), ("a", True)])
-def test_an_unchanged_file_that_is_open_for_reading_is_data(tmp_path, monkeypatch, mode, is_output):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "mine.py").write_text(LOGGER.format(None))
-    (table := tmp_path / "table.db").write_text("gains")
-    control = '[control]\npolicy = "mine.py:Mine"\noptions = {table = "table.db"}\n'
-    writes = Writes(scenarios.loads(scenario(20) + control))
-    with table.open(mode):
-        assert writes.found([os.getpid()]) == ({"table.db"} if is_output else set())
-
-
-def test_an_option_may_name_a_file_in_the_home_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("HOME", str(tmp_path))
-    (tmp_path / "mine.py").touch()
-    (tmp_path / "gains").write_text("1")
-    control = '[control]\npolicy = "mine.py:Mine"\noptions = {a = "~/gains", b = "gains"}'
-    found = named_files(scenarios.loads(scenario(20) + control))
-    assert found.get("~/gains") == found["gains"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path is in no named folder")
-def test_a_link_in_a_named_folder_is_data_even_if_it_is_resolved_first(tmp_path):
-    (tmp_path / "model").mkdir()
-    (tmp_path / "blob").write_text("1")
-    (link := tmp_path / "model" / "gains").symlink_to(tmp_path / "blob")
-    reads = Reads(tmp_path / "notes", math.inf)
-    reads.in_folders({str(link.parent): "model"})(str(link.resolve()), False)
-    assert reads.digests()
-
-
-def test_an_edit_that_is_still_in_sqlites_log_counts(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "mine.py").touch()
-    given = scenarios.loads(scenario(20) + '[control]\npolicy = "mine.py:Mine"\noptions.g = "g.db"')
-    with closing(sqlite3.connect("g.db", isolation_level=None)) as editor:
-        editor.execute("pragma journal_mode = wal")
-        before = named_files(given)
-        editor.execute("select * from sqlite_master")
-        assert named_files(given) == before
-        editor.execute("create table gains (x)")
-        assert named_files(given) != before
-
-
-@pytest.mark.parametrize(("mode", "is_output"), [("a+", False), ("a", True), ("w+", True)])
-def test_so_is_one_that_is_opened_for_reading_later(tmp_path, mode, is_output):
-    opens.watch(output_noter({"table": [str(tmp_path / "table")]}, tmp_path / "notes"))
-    try:
-        (tmp_path / "table").open(mode).close()
-    finally:
-        opens.watch()
-    assert ("table" in noted_outputs(tmp_path / "notes")) == is_output
+    for host in in_two_homes(part, tmp_path, "2", policy, *options):
+        assert host.process.wait(120) == 0, host.text

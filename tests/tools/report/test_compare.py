@@ -266,7 +266,9 @@ def test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark(tmp_path, monkeypat
     marks = []
     for limit in (1, 2):
         (tmp_path / "mine_tuning.py").write_text(f"LIMIT = {limit}")
-        marks.append(plugins.digests([f"{tmp_path}/mine.py:Mine"]))
+        scenario = gridsieve.build(FLEET, policy=f"{tmp_path}/mine.py:Mine")
+        with plugins.fixed(scenario):
+            marks.append(plugins.digests(scenario))
     assert marks[0] != marks[1]
 
 

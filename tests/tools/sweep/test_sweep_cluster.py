@@ -1,6 +1,7 @@
 """Sweeps on a real Dask scheduler and workers, each a process of its own on loopback."""
 
 import json
+import shutil
 import signal
 import socket
 import subprocess
@@ -18,6 +19,7 @@ import gridsieve
 from gridsieve import plugins
 from gridsieve.tools import sweep
 from gridsieve.tools.sweep import pools, trial
+from gridsieve.tools.sweep.data import SweepData
 from gridsieve.tools.sweep.plan import SweepPlan
 
 # The first worker to make a controller says who it is, and hangs there until it is killed.
@@ -29,10 +31,7 @@ from gridsieve.control.screened import Screened
 class Mine(Screened):
     def __init__(self, site, options):
         super().__init__(site, options)
-        if "plug-ins" not in __file__:
-            return  # not a worker's copy: the sweep itself is checking the options
         notes = Path(options["notes"])
-        (notes / "source").write_text(__file__)
         try:
             (notes / "victim").symlink_to(str(os.getpid()))
         except FileExistsError:
@@ -94,7 +93,6 @@ def test_a_sweep_ships_its_plug_in_and_survives_a_killed_worker(shell, cluster):
         next(workers[p.pid] for p in (hanging, *hanging.parents()) if p.pid in workers).kill()
         said = process.communicate()
     assert process.returncode == 0, said
-    assert (shell.folder / "source").read_text().startswith(str(cluster.folder))
     shell(*command, "--out", "near")
     far, near = (pq.read_table(shell.folder / name / "sweep.parquet") for name in ("far", "near"))
     assert far == near
@@ -120,58 +118,10 @@ def test_a_frozen_scheduler_ends_the_sweep(shell, cluster, monkeypatch):
     monkeypatch.setattr(pools, "SILENT_SECONDS", 1)
     with (
         pytest.raises(gridsieve.SimulatorError, match="lost the scheduler"),
-        pools.cluster(cluster.address, print) as pool,
+        pools.cluster(cluster.address, str, print) as pool,
     ):
         cluster.scheduler.send_signal(signal.SIGSTOP)
         pool.size()
-
-
-def test_a_worker_with_another_version_of_an_imported_file_refuses(shell, monkeypatch):
-    (shell.folder / "tuning_here.py").write_text("LIMIT = 1")
-    monkeypatch.syspath_prepend(shell.folder)
-    scenario, imported = gridsieve.load(shell.folder / "small.toml"), {"tuning_here": "0" * 64}
-    with pytest.raises(gridsieve.InputError, match="another version of tuning_here"):
-        trial.attempt_elsewhere(
-            trial.SweepJob(scenario, {}, trial.build(), {}, imported, ""), shell.folder
-        )
-
-
-READING = """
-from pathlib import Path
-from gridsieve.control.screened import Screened
-
-assert Path(__file__).with_name("model.txt").read_text() == "1"
-
-class Mine(Screened):
-    pass
-"""
-
-
-def test_a_worker_finds_the_data_beside_a_plug_in_and_refuses_another_version(shell):
-    (model := shell.folder / "model.txt").write_text("1")
-    (shell.folder / "mine.py").write_text(READING)
-    given = {"control.policy": f"{shell.folder}/mine.py:Mine", "control.options.model": str(model)}
-    plan = SweepPlan(shell.folder / "small.toml", 1, {}, given, print)
-    job = plan.job(plan.cells()[0])
-    assert trial.attempt_elsewhere(job, shell.folder).status == "held"
-    model.write_text("2")
-    with pytest.raises(gridsieve.InputError, match=r"another version of .*model\.txt"):
-        trial.attempt_elsewhere(job, shell.folder)
-
-
-def test_a_worker_tells_of_data_beside_a_plug_in_that_no_option_names(shell):
-    (model := shell.folder / "model.txt").write_text("1")
-    (shell.folder / "mine.py").write_text(
-        "from pathlib import Path\nfrom gridsieve.control.screened import Screened\n"
-        "class Mine(Screened):\n    MODEL = Path(__file__).with_name('model.txt').read_text()\n"
-    )
-    given = {"control.policy": f"{shell.folder}/mine.py:Mine"}
-    plan = partial(SweepPlan, shell.folder / "small.toml", 1, {}, given, print)
-    (scratch := shell.folder / ".worker").mkdir()
-    figures = trial.attempt_elsewhere((first := plan()).job(first.cells()[0]), scratch)
-    assert plan().changed_file([figures]) is None
-    model.write_text("2")
-    assert plan().changed_file([figures]) == str(model)
 
 
 def test_a_sweep_waits_for_workers_that_stand_in_a_queue(shell, cluster, monkeypatch):
@@ -223,13 +173,13 @@ def test_a_bad_address_is_refused_before_dask_waits_for_it(address, words, monke
     monkeypatch.setattr("distributed.Client", lambda *_, **__: pytest.fail("Dask was asked"))
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
-        opening = pools.cluster(address.format(port=closed.getsockname()[1]), print)
+        opening = pools.cluster(address.format(port=closed.getsockname()[1]), str, print)
         with pytest.raises(gridsieve.InputError, match=words), opening:
             pass
 
 
 def test_a_worker_of_another_version_refuses(shell):
-    job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {}, {}, "")
+    job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), "0.0.0")
     with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):
         trial.attempt_elsewhere(job, shell.folder)
 
@@ -261,17 +211,6 @@ def test_a_worker_loads_a_plug_in_again_for_each_sweep(shell, cluster):
         assert seen_by(shell, cluster, value) == value
 
 
-def test_a_worker_forgets_the_module_that_it_was_refused_for(shell, cluster, monkeypatch):
-    (shell.folder / "mine.py").write_text(SAYING.format("from tuning import VALUE"))
-    for folder, value in ((cluster.folder, "old"), (shell.folder, "newer")):
-        (folder / "tuning.py").write_text(f"VALUE = {value!r}")
-    cluster.worker()
-    monkeypatch.setenv("PYTHONPATH", str(shell.folder))
-    assert seen_by(shell, cluster, "out", expect=2) == "old"
-    (cluster.folder / "tuning.py").write_text("VALUE = 'newer'")
-    assert seen_by(shell, cluster, "out") == "newer"
-
-
 def test_a_plug_in_on_a_worker_finds_the_folders_above_it(shell, cluster):
     cluster.worker()
     check = f"assert (Path(__file__).parents[1] / {cluster.folder.name!r}).is_dir()"
@@ -279,66 +218,86 @@ def test_a_plug_in_on_a_worker_finds_the_folders_above_it(shell, cluster):
     assert seen_by(shell, cluster, "out") == "found"
 
 
-def test_a_worker_with_another_version_of_a_file_beside_the_plug_in_refuses(shell):
-    (shell.folder / "mine.py").write_text(SAYING.format("VALUE = ''"))
-    (shell.folder / "limit.txt").write_text("1")
-    given = {"control.policy": f"{shell.folder}/mine.py:Mine", "control.options.file": "limit.txt"}
-    plan = SweepPlan(shell.folder / "small.toml", 1, {}, given, print, False)
-    job = plan.job(plan.cells()[0])
-    (shell.folder / "limit.txt").write_text("2")
-    with pytest.raises(gridsieve.InputError, match=r"another version of .*limit\.txt"):
-        trial.attempt_elsewhere(job, shell.folder)
-
-
 LENIENT = """
 import configparser
 from gridsieve.control.neighbor import SUSPECT, Finding
 from gridsieve.control.screened import Screened
 try:
-    import lenient_extras
+    from lenient_extras import X
 except ImportError:
-    pass
+    X = 0
 
 class Mine(Screened):
     def judge(self, own, neighbor):
-        if configparser.ConfigParser().read(self.options["settings"]):
+        (settings := configparser.ConfigParser()).read([self.options["settings"], "own.ini"])
+        if X and settings.sections() == ["a", "b"]:
             return Finding(SUSPECT, "as the settings say")
 """
 
 
 @pytest.fixture
 def lenient(shell, monkeypatch):
-    """The job of a plug-in that passes over whatever it does not find."""
-    monkeypatch.chdir(shell.folder)
-    monkeypatch.syspath_prepend(shell.folder)
-    for name, text in {"mine.py": LENIENT, "tuned.ini": "[a]", "lenient_extras.py": ""}.items():
-        (shell.folder / name).write_text(text)
+    """The job of a plug-in that passes over whatever it does not find, and the sweep's data."""
+    (study := shell.folder / "study").mkdir()
+    monkeypatch.chdir(study)
+    monkeypatch.syspath_prepend(study)
+    files = {"mine.py": LENIENT, "tuned.ini": "[a]", "own.ini": "[b]", "lenient_extras.py": "X=1"}
+    for name, text in files.items():
+        (study / name).write_text(text)
     (shell.folder / "models").mkdir()
-    options = {"settings": "tuned.ini", "more": "models"}
-    given = {"control.policy": "mine.py:Mine", "control.options": options}
-    with plugins.hosting():
-        plan = SweepPlan("small.toml", 1, {}, given, print, False)
-        job = plan.job(plan.cells()[0])
-    monkeypatch.chdir(shell.folder.parent)
-    return job
+    options = {"settings": "tuned.ini", "more": str(shell.folder / "models")}
+    given = {"control.policy": "mine.py:Mine", "control.options": options, "rounds": 240}
+    with plugins.hosting() as copy:
+        plan = SweepPlan(shell.folder / "small.toml", 1, {}, given, print, False)
+        data, scenario = SweepData(copy, shell.folder), plan.scenario(plan.cells()[0])
+        data.job(scenario)
+        monkeypatch.chdir(shell.folder)
+        yield partial(data.job, scenario), data
 
 
-@pytest.mark.parametrize("lost", ["tuned.ini", "models", "lenient_extras.py"])
-def test_a_worker_that_lacks_an_input_refuses(shell, lenient, lost):
-    (shell.folder / lost).rename(shell.folder / "elsewhere")
-    with pytest.raises(gridsieve.InputError, match=f"a worker lacks .*{lost.removesuffix('.py')}"):
-        trial.attempt_elsewhere(lenient, shell.folder)
+@pytest.mark.parametrize("name", ["mine.py", "tuned.ini", "lenient_extras.py"])
+@pytest.mark.parametrize("theirs", ["X=0", "no file", "no folder"])
+def test_a_worker_runs_the_sweeps_copy_whatever_it_has_itself(shell, lenient, name, theirs):
+    job, data = lenient
+    first = trial.attempt_elsewhere(job(), shell.folder)
+    data.is_sound(first)
+    sent = job()
+    (shell.folder / "study" / name).write_text(theirs)
+    if theirs == "no file":
+        (shell.folder / "study" / name).unlink()
+    elif theirs == "no folder":
+        shutil.rmtree(shell.folder / "study")
+    assert first.false_alarms > 0 and trial.attempt_elsewhere(sent, shell.folder).repeats(first)
 
 
-def test_a_worker_that_was_started_elsewhere_works_in_the_sweeps_folder(shell, lenient):
-    assert trial.attempt_elsewhere(lenient, shell.folder).false_alarms > 0
+@pytest.mark.parametrize("has_another", [True, False])
+def test_a_run_for_which_a_worker_found_other_data_is_done_again(shell, lenient, has_another):
+    job, data = lenient
+    sent = job()
+    (study := shell.folder / "study").rename(ours := shell.folder / "ours")
+    shutil.copytree(ours, study)
+    (study / "own.ini").write_text("[c]") if has_another else (study / "own.ini").unlink()
+    other = trial.attempt_elsewhere(sent, shell.folder)
+    shutil.rmtree(study)
+    ours.rename(study)
+    assert not other.false_alarms and not data.is_sound(other)
+    (study / "own.ini").unlink()
+    assert data.is_sound(again := trial.attempt_elsewhere(job(), shell.folder))
+    assert again.false_alarms > 0
+
+
+def test_a_worker_that_lacks_a_named_folder_refuses(shell, lenient):
+    sent = lenient[0]()
+    (shell.folder / "models").rmdir()
+    with pytest.raises(gridsieve.InputError, match=r"a worker lacks the folder .*models"):
+        trial.attempt_elsewhere(sent, shell.folder)
 
 
 def attempt_from_afar(shell, monkeypatch, given):
     monkeypatch.chdir(shell.folder)
-    with plugins.hosting():
+    with plugins.hosting() as copy:
         plan = SweepPlan("small.toml", 1, {}, {"rounds": 20, **given}, print, False)
-        job = plan.job(plan.cells()[0])
+        job = SweepData(copy, shell.folder).job(plan.scenario(plan.cells()[0]))
     monkeypatch.chdir(shell.folder.parent)
     return trial.attempt_elsewhere(job, shell.folder)
 

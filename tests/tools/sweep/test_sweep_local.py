@@ -140,10 +140,9 @@ def test_failed_runs_are_rows_and_get_another_try(shell, monkeypatch):
     assert (second.exit_code, second.reused, len(second.table)) == (0, 1, 4)
 
     def edit(done, total):
-        plug_in.write_text(PICKY + "# another detector")
+        plug_in.write_text(PICKY.replace('"mended"', '"never"'))
 
-    with pytest.raises(gridsieve.SimulatorError, match="changed during the sweep"):
-        sweep.run("small.toml", "o", seeds=3, progress=edit, **options)
+    assert sweep.run("small.toml", "o", seeds=3, progress=edit, **options).exit_code == 0
     with pytest.raises(gridsieve.InputError, match="another sweep"):
         sweep.run("small.toml", "o", seeds=3, **options)
 

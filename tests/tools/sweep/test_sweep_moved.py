@@ -7,8 +7,6 @@ import pytest
 
 import gridsieve
 from gridsieve import sweep
-from gridsieve.tools.sweep import trial
-from gridsieve.tools.sweep.plan import SweepPlan
 
 SCENARIO = """
 rounds = 120
@@ -97,21 +95,6 @@ def test_no_run_is_repeated_for_lost_output(study):
     assert swept(2).reused == 1
 
 
-def test_nor_for_what_only_a_worker_had(study):
-    (study / "mine.py").write_text(DETECTOR.format(READS["module"]))
-    plan = partial(SweepPlan, "s.toml", 1, {}, {}, print)
-    (scratch := study / "worker").mkdir()
-    with gridsieve.plugins.hosting():
-        figures = trial.attempt_elsewhere((first := plan()).job(first.cells()[0]), scratch)
-        figures.opened[str(study / "only-there")] = "a digest"
-        kept = [first.portable(figures)]
-        shutil.rmtree(scratch)
-        assert first.lost_file(kept) is None
-        (study / "limit.py").unlink()
-        assert first.lost_file(kept) == str(study / "limit.py")
-
-
-@pytest.mark.xfail(strict=True, raises=gridsieve.InputError, reason="no repeat is recorded")
 def test_a_cache_that_the_repeats_made_again_bars_no_later_resume(study):
     (study / "s.toml").write_text(SCENARIO.replace("= 4", "= 8\ndegree = 3"))
     cache = "Path(repr(site.grid.links) + '.cache')"  # one for each seed's graph
@@ -125,7 +108,6 @@ def test_a_cache_that_the_repeats_made_again_bars_no_later_resume(study):
     assert swept(3).reused == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes that for a move")
 def test_nothing_is_repeated_for_another_working_folder(study, monkeypatch):
     (study / "code").mkdir()
     (study / "code/mine.py").write_text(DETECTOR.format("len((HERE / '../limit.py').read_text())"))
@@ -136,7 +118,6 @@ def test_nothing_is_repeated_for_another_working_folder(study, monkeypatch):
     assert run(seeds=2).reused == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for output")
 def test_nor_is_it_resumed_with_a_default_that_the_top_level_puts_in_a_lost_files_place(study):
     default = "os.path.exists('limit.py') or Path('limit.py').write_text('X=-1')\n"
     (study / "mine.py").write_text(DETECTOR.format(READS["working"]) + default)

@@ -47,6 +47,7 @@ from gridsieve.gathering import absent
 from gridsieve.gathering.conclusion import Judge, ask_each, supply
 from gridsieve.gathering.follower import Follower, Holdings
 from gridsieve.gathering.outlines import joined, lacking
+from gridsieve.plugins import archive
 from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.mark import Mark, difference
 from gridsieve.records.raw import FOLDER
@@ -84,6 +85,8 @@ def run(
     part.out = out.absolute() if hosts.is_guest and hosts.data else None
     parts.check_folder(part, out)
     config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
+    if part.copy and hosts.index is None:
+        config.code = archive.pack(part.copy, public=False)
 
     def take_part() -> None:
         folder = _guest_folder(part, out) if part.host else gathering(out, verdicts)

@@ -13,12 +13,10 @@ from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import Recorder, read_stores
 from gridsieve.errors import InputError
 from gridsieve.gathering import sources
-from gridsieve.plugins.identity import noted_outputs
 from gridsieve.records import log, orders
 from gridsieve.records.info import saved_info
 from gridsieve.records.mark import Mark, difference
 from gridsieve.records.observations import Offered
-from gridsieve.records.raw import FOLDER, OUTPUTS
 from gridsieve.records.segment import AFTER_THE_END, SegmentKey
 from gridsieve.runfolder import manifest
 from gridsieve.system import folders
@@ -124,11 +122,6 @@ def recall(part: Part, out: Path, digest: str) -> Past:
     file = PartFile(part.folder)
     saved = file.saved
     marks = [sources.mark_of(folder) for folder in dict.fromkeys([out.absolute(), part.folder])]
-    if began := next(filter(None, [saved and saved.mark, *marks]), None):
-        # Any other file has been made since, and so is the run's output.
-        part.files = {name: part.files.get(name, "missing") for name in began.files}
-        outputs = noted_outputs(part.folder / FOLDER / OUTPUTS)
-        part.files |= dict.fromkeys(part.files.keys() & outputs, "")  # which matches any
     own = part.mark(saved.terms.nonce if saved else None)
     other = next(filter(None, (difference(own, mark) for mark in marks if mark)), None)
     if saved is not None:

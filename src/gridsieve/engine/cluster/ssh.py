@@ -53,6 +53,7 @@ class RemoteConfig(msgspec.Struct):
     slowdown: float | None = None
     run: str = ""  # whose log to offer, if host 0 knows
     folder: Path = msgspec.field(default_factory=Path.cwd)  # host 0's, for the user's code
+    code: bytes | None = None  # its copy of the user's files
 
 
 class _Remote:
@@ -238,11 +239,12 @@ def main() -> None:
     try:
         if config.scenario is not None and os.access(config.folder, os.X_OK):
             os.chdir(config.folder)
-        with _output_kept():
+        with _output_kept(), plugins.received(config.code, "this host"):
             if config.scenario is None:
                 commands.collect(out, hosts, None, secret=secret, run=config.run)
             else:
-                plugins.try_out(config.scenario, plugins.specs)  # for the modules of its mark
+                if copy := plugins.current():
+                    copy.add(config.scenario)
                 verdicts = Verdicts()
                 commands.run(
                     config.scenario,

@@ -26,7 +26,6 @@ from gridsieve.engine.live.processes.worker import Address, Hold, LinkConfig
 from gridsieve.engine.live.shifts import CROWD, deal_cores, deal_shifts
 from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
-from gridsieve.plugins.identity import Builds
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario.model import Event, Scenario
@@ -56,9 +55,8 @@ class Configs:
         here = {one.island for one in self._controllers}
         self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
         events = scenarios.event_numbers(part.scenario)
-        builds = Builds(part.scenario)
         self._kits = {
-            number: outfit.kits(self._islands[number], self._secret, events[number], builds)
+            number: outfit.kits(self._islands[number], self._secret, events[number])
             for number in sorted(here)
         }
         self.cores = self._deal()

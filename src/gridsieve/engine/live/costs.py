@@ -21,7 +21,6 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.records.raw import Notes
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import cgroups
-from gridsieve.system.children import Helper
 
 _TIMED = range(40, 60)  # the rounds of a virtual run that count: all nodes steer by then
 
@@ -43,7 +42,7 @@ class Costs:
         """The least slowdown for a rig, which needs it before any real round."""
         part, found = self._part, list[float]()
         if self.lacks_policy:
-            helper = Helper(plugins.be_silent, fresh=plugins.needs_fresh(part.scenario))
+            helper = plugins.rehearser(part.scenario)
             with helper, suppress(InputError, SimulatorError):  # only real rounds can fail a policy
                 costs = [
                     helper.call(_simulated_costs, island, timeout_s=part.wait_s)

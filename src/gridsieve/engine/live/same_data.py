@@ -1,25 +1,28 @@
-"""All hosts' plug-ins must have read the same modules, and the same data in named folders."""
+"""The hosts' copies of the user's files must be the same, with what their plug-ins have found.
+
+Hosts compare code before they meet. Only a start tells the other inputs from logs.
+"""
 
 import hashlib
-import math
 import os
 from collections.abc import Iterable
 from contextlib import suppress
 
+from gridsieve import plugins
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.peers import Peers
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import data
-from gridsieve.plugins.loading import specs
+from gridsieve.plugins.copy import MISSING, OUTPUT
+from gridsieve.plugins.named import Role
 
 Version = tuple[float, float]  # a file's name and content, as numbers that a meeting can carry
 
 
 def settle(part: Part, peers: Peers) -> list[Version]:
     """Once all have started. Returns what a host that rejoins must have."""
-    if part.alone or not specs(part.scenario):
+    if part.alone or part.copy is None:
         return []
-    own = _read(part)
+    own = _sealed(part.copy)
     said = peers.meet([number for version in own for number in version]).values
     versions = {one for values in said for one in zip(values[::2], values[1::2], strict=True)}
     try:
@@ -28,26 +31,45 @@ def settle(part: Part, peers: Peers) -> list[Version]:
         with suppress(SimulatorError):
             peers.meet([])  # so that none leaves before all have seen why
         raise
-    return sorted(one for one in versions if one[1] != _number(data.MISSING))  # it may be made yet
+    _take_outputs(part.copy, versions)
+    part.files = plugins.digests(part.scenario)[1]
+    return sorted(one for one in versions if one[1] != _number(MISSING))  # it may be made yet
 
 
 def require(part: Part, terms: Terms) -> None:
-    if terms.data:
-        _require_one_each(_read(part, terms.started_unix), terms.data)
+    if part.copy:
+        _require_one_each(_sealed(part.copy), terms.data)
+        _take_outputs(part.copy, terms.data)
 
 
-def _read(part: Part, run_began: float = math.inf) -> dict[Version, str]:
-    found = part.reads.digests(run_began).items()
-    return {(_number(name), _number(one)): name for name, one in found if one != data.OUTPUT}
+def _sealed(copy: plugins.Copy) -> dict[Version, str]:
+    copy.seal()
+    needed = [name for name, one in copy.digests(Role.CODE, Role.LISTED).items() if one != OUTPUT]
+    found = copy.digests() | {"the list of your modules and `files`": ascii(needed)}
+    return {(_number(name), _number(digest)): name for name, digest in found.items()}
+
+
+def _outputs(versions: Iterable[Version]) -> set[float]:
+    """The files that the user's code writes on any host."""
+    return {file for file, content in versions if content == _number(OUTPUT)}
+
+
+def _take_outputs(copy: plugins.Copy, versions: Iterable[Version]) -> None:
+    """Hosts may share a file system."""
+    outputs = _outputs(versions)
+    for entry in copy.entries():
+        if _number(entry.name) in outputs:
+            copy.note_output(entry.path)
 
 
 def _require_one_each(own: dict[Version, str], others: Iterable[Version]) -> None:
-    names = {file: name for (file, _), name in own.items()}
+    names, versions = {file: name for (file, _), name in own.items()}, [*own, *others]
     first: dict[float, float] = {}
-    for file, content in [*own, *others]:
-        if first.setdefault(file, content) != content:
+    outputs = _outputs(versions)
+    for file, content in versions:
+        if file not in outputs and first.setdefault(file, content) != content:
             name = names.get(file, "a file, which those that read it name")
-            raise InputError(f"the hosts' plug-ins have read different versions of {name}")
+            raise InputError(f"the hosts have different versions of {name}, or one lacks it")
 
 
 def _number(text: str) -> float:

@@ -1,13 +1,13 @@
 """How a host starts or rejoins a run: the roll call, the warm-up and the first segment."""
 
 import math
-import os
 import time
 from contextlib import ExitStack, suppress
 from threading import Thread
 
 from msgspec.structs import asdict
 
+from gridsieve import plugins
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import limits, pacing, same_data
 from gridsieve.engine.live.configs import Configs
@@ -27,14 +27,13 @@ from gridsieve.engine.live.timetable import Timetable
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering.losses import REJOINING_LEAD_S
-from gridsieve.plugins.identity import Writes
 from gridsieve.records import log
 from gridsieve.records.info import Cell, HostRecord, Pace, RunInfo
 from gridsieve.records.observations import Failed, LateStart, Turn
 from gridsieve.records.rounding import plant_sizes
 from gridsieve.records.segment import SegmentKey, Start
 from gridsieve.runfolder import manifest
-from gridsieve.system import cgroups, kernel
+from gridsieve.system import cgroups
 from gridsieve.system.interrupts import Interrupts
 
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
@@ -66,7 +65,6 @@ class Startup:
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()
         self.lag = LagWatch(part.period(), part.host)
-        self._writes = Writes(part.scenario)
         self._data: list[same_data.Version] = []
         self._costs: Costs | None = None  # until its advice has been given
         self._slowdown = 1.0
@@ -91,7 +89,6 @@ class Startup:
         if past is not None and past.closing is not None:
             last_start = restore_stores(part.folder, self._nodes, past.closing, last_start)
         found = survey(part.folder, list(self._nodes), last_start) if terms else []
-        part.reads.since = time.time()
         group = ProcessGroup(part, configs, sockets, self._dispatcher.brief(configs), terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
@@ -103,7 +100,7 @@ class Startup:
             _opening(start).save(part.folder)
         if terms is None or past is None:
             slowdown, epoch = self._warm_up(group)
-            start.mark = part.mark(joined.nonce)  # now without the run's outputs
+            start.mark = part.mark(joined.nonce)  # now with the data that the hosts have compared
             terms = Terms(joined.nonce, ports, time.time() + epoch - time.monotonic(), self._data)
             self._dispatcher.timetable = Timetable(part, part.period(slowdown), epoch)
             first = due = 0
@@ -173,6 +170,7 @@ class Startup:
         start.round_ms = self._part.scenario.round_ms
         start.event_disks = self._dispatcher.book.needed
         start.files = dict(scenarios.attachments(self._part.scenario))
+        start.files |= plugins.attachments(self._part.scenario)
         start.files["scenario.toml"] = self._part.text.encode()
         return start
 
@@ -212,7 +210,6 @@ class Startup:
             far = pacing.network_slowdown(way_s, scenario.round_ms)
             self._costs = Costs(part, group.pages, busy_s)
             needed = part.slowdown or max(self._costs.foreseen(), far)
-        self._unmark_outputs()
         self._data = same_data.settle(part, self._peers)
         self._slowdown, moment = self._agree(needed)
         if self._slowdown < far and far > 1:
@@ -227,15 +224,6 @@ class Startup:
             self._costs = None
             if self._slowdown < (least := costs.measured()):
                 self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
-
-    def _unmark_outputs(self) -> None:
-        """A file that the user's code writes on any host is no data, and so bars no rejoin."""
-        part = self._part
-        if names := sorted(part.files):
-            written = self._writes.found(kernel.family(os.getpid()))
-            said = self._peers.meet([float(name in written) for name in names]).values
-            is_output = dict(zip(names, map(any, zip(*said, strict=True)), strict=True))
-            part.files = {name: one for name, one in part.files.items() if not is_output[name]}
 
     def _busy_s(self, group: ProcessGroup) -> float:
         """What the whole machine spends in a round of the warm-up, once the first are over."""

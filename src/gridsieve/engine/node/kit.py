@@ -8,7 +8,6 @@ if TYPE_CHECKING:
     from gridsieve.control.site import Site
     from gridsieve.control.wire.keys import Keys
     from gridsieve.engine.node.repeats import Repeat
-    from gridsieve.plugins.identity import Builds
     from gridsieve.scenario.model import Event, Scenario
 
 
@@ -24,7 +23,6 @@ class Kit(NamedTuple):
     event_numbers: list[int]  # the indexes that the scenario's events have in the whole run
     repeats: list[Repeat]
     far_slots: int = 0  # a bit for each neighbor that runs on another host
-    builds: Builds | None = None  # of the programs, as the run began
 
     def events(self) -> list[Event]:
         """The events that name this node."""

@@ -7,7 +7,6 @@ from gridsieve.commission import keying
 from gridsieve.control.wire.keys import Keys
 from gridsieve.engine.node.kit import Kit
 from gridsieve.engine.node.repeats import timetables
-from gridsieve.plugins.identity import Builds
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario import Scenario, split
 from gridsieve.scenario.model import Island
@@ -15,9 +14,7 @@ from gridsieve.scenario.model import Island
 __all__ = ["add_public_keys", "kits", "split"]
 
 
-def kits(
-    part: Scenario, secret: bytes, numbers: list[int] | None = None, builds: Builds | None = None
-) -> list[Kit]:
+def kits(part: Scenario, secret: bytes, numbers: list[int] | None = None) -> list[Kit]:
     """A kit for each controller of one of the scenarios that ``split`` gives.
 
     ``numbers`` are its ``event_numbers``, if it has been split from a larger one.
@@ -48,7 +45,6 @@ def kits(
             ],
             event_numbers=given[index].numbers,
             repeats=given[index].repeats,
-            builds=builds,
         )
         for index, neighbors in enumerate(island.neighbors())
     ]

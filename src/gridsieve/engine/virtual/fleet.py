@@ -19,7 +19,6 @@ from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
-from gridsieve.plugins.identity import Builds
 from gridsieve.records import log
 from gridsieve.records.mark import Mark
 from gridsieve.runfolder import manifest
@@ -53,15 +52,38 @@ def run(
     Tests may pass ``build``, which is called in place of ``Controller``, and ``tap``, which sees
     the round, sender, receiver and bytes of each datagram that gets through the weather.
     """
+    with plugins.fixed(scenario):
+        job = _job(scenario, out, sync, build, tap)
+        tally = _Tally(job, progress or Silent())
+        count = min(workers or pools.cores(), len(job.parts))
+        with folders.running(out), _deferred_signals(tally.stop):
+            tally.progress.started(tally.controllers, 1.0)
+            if count > 1 or job.foreign:
+                Supervisor(job, tally, count, job.foreign and plugins.needs_fresh(scenario)).run()
+            else:
+                for number in range(len(job.parts)):
+                    run_island(job, number, tally)
+            if gathers:
+                info = gather(out, scenario=scenario, workers=workers, sync=sync)
+                if info.failures:
+                    raise SimulatorError(info.failures[0])
+
+
+def _job(
+    scenario: Scenario,
+    out: Path,
+    sync: bool,
+    build: Callable[..., Any] | None,
+    tap: Callable[[int, str, str, bytes], object] | None,
+) -> Job:
     files = {path.name: path.read_bytes() for path in manifest.scenario_files(out)}
-    plug_ins = plugins.digests(plugins.specs(scenario))
-    mark = Mark(version=version(), law=LAW, plug_ins=plug_ins, files=plugins.named_files(scenario))
+    plug_ins, data = plugins.digests(scenario)
+    mark = Mark(version=version(), law=LAW, plug_ins=plug_ins, files=data)
     # Named by all that its records follow from, so that a seed gives the same run.json too.
     name = hashlib.sha256(msgspec.msgpack.encode([files, mark])).hexdigest()
     mark = msgspec.structs.replace(mark, run=log.run_id(name).hex())
-    foreign = bool(plugins.specs(scenario) or scenario.programs) and build is tap is None
-    sources = [Path(file).resolve() for file in plugins.files(scenario) if file.endswith(".py")]
-    job = Job(
+    foreign = plugins.has_users_code(scenario) and build is tap is None
+    return Job(
         scenario,
         split(scenario),
         event_numbers(scenario),
@@ -73,23 +95,8 @@ def run(
         foreign,
         build,
         tap,
-        Builds(scenario),
-        tuple((path, path.read_bytes()) for path in sources if path.is_file()),
+        plugins.current() if foreign else None,
     )
-    tally = _Tally(job, progress or Silent())
-    most = 1 if plugins.needs_one_load(scenario) else len(job.parts)
-    count = min(workers or pools.cores(), most)
-    with folders.running(out), _deferred_signals(tally.stop):
-        tally.progress.started(tally.controllers, 1.0)
-        if count > 1 or foreign:
-            Supervisor(job, tally, count, foreign and plugins.needs_fresh(scenario)).run()
-        else:
-            for number in range(len(job.parts)):
-                run_island(job, number, tally)
-        if gathers:
-            info = gather(out, scenario=scenario, workers=workers, sync=sync)
-            if info.failures:
-                raise SimulatorError(info.failures[0])
 
 
 class _Tally:

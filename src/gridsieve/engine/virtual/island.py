@@ -14,7 +14,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.follower import Follower
-from gridsieve.plugins.identity import Builds
+from gridsieve.plugins import Copy
 from gridsieve.records import log, store
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Thinned
@@ -60,8 +60,7 @@ class Job:
     foreign: bool  # a plug-in or a program runs, and may hang or take its process down
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
-    builds: Builds | None = None
-    texts: tuple[tuple[Path, bytes], ...] = ()  # of the plug-ins, as the run began
+    copy: Copy | None = None  # of the user's files
 
 
 @contextmanager
@@ -87,7 +86,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     seal.share_verifications()
     # A virtual run has no outsiders, and its keys follow from the seed as all else does.
     kits = outfit.kits(
-        part, f"virtual run with seed {part.seed}".encode(), job.event_numbers[number], job.builds
+        part, f"virtual run with seed {part.seed}".encode(), job.event_numbers[number]
     )
     outfit.add_public_keys(start.keys, kits[0].scenario.islands[0], kits[0].keys)
     notes: list[bytes] = []
@@ -107,6 +106,8 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             if is_over := world.round == part.rounds or watcher.stopping():
                 world.end_plant()
                 world.check_programs(world.stations)
+                if job.copy:
+                    job.copy.require_intact()
         except (SimulatorError, GivenUp) as error:
             segment.failures, segment.failed_round = [str(error)], world.round
             is_over = True

@@ -4,13 +4,14 @@ A plug-in's native code can exit, crash or never return, and no ``except`` sees 
 keeps its position in memory that it shares with this process.
 """
 
+import gc
 import mmap
 import os
 import signal
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import chdir, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
 from subprocess import TimeoutExpired
@@ -19,10 +20,10 @@ from typing import Any, TypeAlias
 from gridsieve import plugins
 from gridsieve.engine.virtual.island import GivenUp, Job, Watcher, log_failure, run_island
 from gridsieve.engine.virtual.world import NODES, PLANT_INDEX
-from gridsieve.plugins.loading import KEPT
+from gridsieve.plugins import draws
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import workers as pools
-from gridsieve.system.children import Child, ending, flush_output, portable
+from gridsieve.system.children import Child, Ended, ending, flush_output, portable
 from gridsieve.system.processes import memory_file
 
 HANG_S = 30.0  # in one node's round, unless somebody at a terminal may be debugging it
@@ -52,20 +53,41 @@ class _Worker:
 def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # one for the whole group is the parent's
     pools.spare_pages()
-    KEPT.update({path: partial(bytes, text) for path, text in job.texts})
-    if os.isatty(0):
-        sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
     watcher = _Reporter(pipe, _cell(stop), _cell(position))
+    run = partial(_run, job, watcher)
+    if job.foreign and len(job.parts) > 1:
+        plugins.import_libraries(job.copy, plugins.specs(job.scenario))
+        run = partial(_in_a_fork, run)
     while (number := pipe.recv()) is not None:
-        signal.signal(_GIVE_UP, partial(watcher.give_up, job.parts[number]))
         try:
-            with chdir(os.curdir):  # so that each island's code starts in the same folder
-                run_island(job, number, watcher, watcher.position if job.foreign else None)
-            flush_output()
+            run(number)
             pipe.send(("done",))
+        except Ended as ended:
+            pipe.send(("ended", ended.how))
         except Exception as error:
             pipe.send(("raised", portable(error)))
+
+
+def _run(job: Job, watcher: "_Reporter", number: int) -> None:
+    part = job.parts[number]
+    signal.signal(_GIVE_UP, partial(watcher.give_up, part))
+    if not job.foreign:
+        run_island(job, number, watcher)
+        return
+    if os.isatty(0):
+        sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
+    plugins.enter(job.copy, part.seed, job.out)
+    draws.begin_island(part.seed, part.islands[0].name)
+    run_island(job, number, watcher, watcher.position)
+    gc.collect()  # which closes the files of the user's instances
     flush_output()
+
+
+def _in_a_fork(run: Callable[[int], None], number: int) -> None:
+    """So that no island sees what the user's code has left behind in another."""
+    with pools.Worker(run) as fork:
+        signal.signal(_GIVE_UP, lambda *_: os.kill(fork.process.pid, _GIVE_UP))
+        fork.do(number)
 
 
 class _Reporter:
@@ -148,6 +170,9 @@ class Supervisor:
             return
         if what == "done":
             self._assign(worker)
+        elif what == "ended":
+            worker.process.kill()
+            self._fail(worker, *details)
         elif what == "raised":
             raise details[0]
         else:

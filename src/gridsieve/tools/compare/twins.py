@@ -89,12 +89,10 @@ class Twins(NamedTuple):
 
 def _has_todays_mark(run: api.Run) -> bool:
     mark = hosts.read(run.folder).mark
-    load_plug_ins(run.scenario)  # one may add to the import path
     if mark is None or not mark.version:
         return False
-    plug_ins, files = (
-        plugins.digests(plugins.specs(run.scenario)),
-        plugins.named_files(run.scenario),
-    )
+    with plugins.fixed(run.scenario):
+        load_plug_ins(run.scenario)  # which finds the data that their top levels read
+        plug_ins, files = plugins.digests(run.scenario)
     today = Mark(run=mark.run, version=build(), plug_ins=plug_ins, files=files)
     return difference(today, mark) is None

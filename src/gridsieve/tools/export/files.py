@@ -44,7 +44,7 @@ def export(folder: Path | str, out: Path | str, *, csv: bool = False) -> list[Pa
     archive = Archive(folder)
     archive.cases([])  # it raises what no manifest has told
     scenario = out / "scenario.toml"
-    beside = {path.name: path.read_bytes() for path in manifest.scenario_files(folder)[1:]}
+    beside = {path.name: path.read_bytes() for path in folder.glob("profile-*.parquet")}
     names = [
         name for name in manifest.TABLES if name in _ALWAYS or (folder / f"{name}.parquet").exists()
     ]

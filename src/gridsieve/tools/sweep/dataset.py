@@ -19,8 +19,8 @@ from gridsieve.tools.export.files import DATA_SET, files_of, write_table
 from gridsieve.tools.output import whole_or_none
 from gridsieve.tools.scratch import scratch_run
 from gridsieve.tools.sweep import tables
+from gridsieve.tools.sweep.finished import IDENTITY
 from gridsieve.tools.sweep.labelling import measure
-from gridsieve.tools.sweep.ledger import IDENTITY
 from gridsieve.tools.sweep.plan import MOST_RUNS
 from gridsieve.tools.sweep.trial import RunFigures
 

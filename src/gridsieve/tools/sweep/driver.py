@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
@@ -18,7 +19,8 @@ from gridsieve.system.workers import cores
 from gridsieve.tools.charts import Figure
 from gridsieve.tools.grammar import counted
 from gridsieve.tools.sweep import pools
-from gridsieve.tools.sweep.ledger import another_sweep, open_ledger
+from gridsieve.tools.sweep.data import SweepData
+from gridsieve.tools.sweep.finished import another_sweep, open_finished
 from gridsieve.tools.sweep.plan import Cell, SweepPlan
 from gridsieve.tools.sweep.trial import RunFigures
 
@@ -80,16 +82,17 @@ def run(
     if wait_s is not None and (scheduler is None or not wait_s > 0):
         raise InputError("--wait needs --scheduler, and a positive number of seconds")
     folder = temporary.folder(out)
-    with plugins.hosting():
+    with plugins.hosting() as copy, ExitStack() as exits:
         plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify, scheduler is None)
-    with open_ledger(folder, plan.identity) as ledger:
-        cells, earlier = plan.cells(), ledger.finished
-        if file := plan.changed_file(earlier.values()):
-            raise another_sweep(folder, f"{file} has changed")
+        kept = exits.enter_context(open_finished(folder, plan.identity))
+        cells, earlier, data = plan.cells(), kept.finished, SweepData(copy, folder)
+        changed, lost = data.compare() if earlier else (None, None)
+        if changed:
+            raise another_sweep(folder, f"{changed} has changed")
         outcomes = {cell: earlier[cell] for cell in cells if cell in earlier}
         missing = [cell for cell in cells if cell not in outcomes]
         # Only results tell whether a lost file was a mere cache, or a class's globals have changed.
-        lost = plan.lost_file(earlier.values()) if missing else None
+        lost = lost if missing else None
         again = sorted(cell for cell in earlier if lost or cell.variant in plan.with_classes)
         reused = len(outcomes.keys() - again)
         if reused:
@@ -104,17 +107,18 @@ def run(
             opening = (
                 pools.local(min(workers or cores(), total), folder)
                 if scheduler is None
-                else pools.cluster(scheduler, notify, wait_s)
+                else pools.cluster(scheduler, data.job, notify, wait_s)
             )
             try:
                 with opening as pool:
                     progress(reused, reused + total)
-                    done = chain(_work(plan, again, pool), _work(plan, missing, pool))
+                    done = chain(_work(plan, again, pool, data), _work(plan, missing, pool, data))
                     for count, (cell, outcome) in enumerate(done, reused + 1):
                         if cell not in earlier:
                             outcomes[cell] = outcome
                             if outcome.status != "inconclusive":  # those get another try next time
-                                ledger.add(cell, plan.portable(outcome))
+                                data.save()
+                                kept.add(cell, outcome)
                         elif not outcome.repeats(earlier[cell]):
                             culprit = f"without {lost}, a plug-in" if lost else "a class"
                             cause = f"{culprit} now gives other results for seed {cell.seed}"
@@ -146,7 +150,7 @@ def _finish(
 
 
 def _work(
-    plan: SweepPlan, cells: list[Cell], pool: pools.Pool
+    plan: SweepPlan, cells: list[Cell], pool: pools.Pool, data: SweepData
 ) -> Iterator[tuple[Cell, RunFigures]]:
     """Keep the pool busy with few jobs in hand, however long the sweep is."""
     waiting = deque(cells)
@@ -156,13 +160,14 @@ def _work(
         while waiting and len(running) < room:
             cell = waiting.popleft()
             try:
-                running[pool.submit(plan.job(cell))] = cell
+                running[pool.submit(plan.scenario(cell))] = cell
             except InputError as error:  # this seed draws a scenario that cannot be run
                 yield cell, RunFigures(error=str(error))
         for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
-            plan.check_unchanged()
-            if file := plan.changed_file([future.result()]):
-                raise SimulatorError(f"{file} changed during the sweep, so the runs would differ")
-            yield running.pop(future), future.result()
+            cell, outcome = running.pop(future), future.result()
+            if data.is_sound(outcome):
+                yield cell, outcome
+            else:
+                waiting.appendleft(cell)

@@ -5,10 +5,8 @@ import itertools
 import math
 import os
 import shlex
-import time
 import tomllib
-import uuid
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
@@ -18,28 +16,21 @@ import msgspec
 from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import data as plug_in_data
-from gridsieve.plugins.identity import (
-    file_digests,
-    named_data,
-    places,
-    program_digests,
-    program_paths,
-    words_in,
-)
+from gridsieve.plugins.copy import OUTPUT
+from gridsieve.plugins.named import Role, words_in
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.system.version import build
-from gridsieve.tools.sweep.trial import COPIES, RunFigures, SweepJob
 
-FORMAT = 2
+FORMAT = 3
 MOST_VARIANTS = 1_000
 MOST_RUNS = 1_000_000
 
 _SEEDS_TRIED = 10
+_USERS_KEYS = {"options", "plant_options", "plant", "program", "files"}
 
 
 class Cell(NamedTuple):
@@ -59,7 +50,10 @@ class Identity(msgspec.Struct):
 
 
 class SweepPlan:
-    """Making one checks every variant, so that a wrong value is refused before anything runs."""
+    """Making one checks every variant, so that a wrong value is refused before anything runs.
+
+    It also fills the copy of the user's files that is in use, and so needs `plugins.hosting`.
+    """
 
     def __init__(
         self,
@@ -80,23 +74,9 @@ class SweepPlan:
         self._inputs = _Inputs(source, [self._overrides, self.vary])
         self._source = source if isinstance(source, str | Path) else self._inputs.tables
         self.with_classes: set[int] = set()  # variants
-        self._call, self._began = uuid.uuid4().hex, time.time()
-        self._imports: dict[str, dict[str, str]] = {}  # digests, by plug-in and module
-        self._plug_ins: dict[str, bytes] = {}
-        self._programs: dict[str, str] = {}
-        self._data: dict[str, str] = {}
-        self._imported: dict[str, str] = {}  # digests, by file, as the runs have told them
-        self._opened: dict[str, set[str]] = {}  # likewise
         notes: list[str] = []
         for index in sorted(range(len(self.variants)), key=self._plug_ins_of):
-            scenario, reached = self._first_that_runs(self.variants[index], seeds, notes.append)
-            data, programs = file_digests(named_data(scenario)), program_digests(scenario)
-            self._data |= data
-            self._programs |= programs
-            for file, digest in (data | programs).items():
-                self._inputs.add(Path(file), digest)
-            for file in sorted(reached.keys() - self._plug_ins.keys()):
-                self._watch(file, reached[file])
+            scenario = self._first_that_runs(self.variants[index], seeds, notes.append)
             if plugins.needs_fork(scenario):
                 self.with_classes.add(index)
                 if not local:
@@ -104,8 +84,9 @@ class SweepPlan:
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
-        near = [*map(os.path.dirname, self._plug_ins), ""]
-        self._homes = [form(one) for one in near for form in (os.path.abspath, os.path.realpath)]
+        if copy := plugins.current():
+            code = copy.digests(Role.CODE, Role.LISTED)
+            self._inputs.mix(ascii({name: one for name, one in code.items() if one != OUTPUT}))
         self.name = scenario.name
         first = self._first_seed
         self.seeds = range(first, first + seeds)
@@ -118,14 +99,6 @@ class SweepPlan:
     def _plug_ins_of(self, variant: int) -> list[str]:
         """To order the work by, since each change of files costs a worker a new process."""
         return [word for word in words_in(self.variants[variant]) if ".py:" in word]
-
-    def _watch(self, file: str, modules: dict[str, Path]) -> None:
-        """A plug-in that has just been loaded, and the local modules that it imports."""
-        self._plug_ins[file], self._imports[file] = read_bytes(Path(file)), {}
-        self._inputs.add(Path(file), hashlib.sha256(self._plug_ins[file]).hexdigest())
-        for name, path in modules.items():
-            self._imports[file][name] = hashlib.sha256(read_bytes(path)).hexdigest()
-            self._inputs.add(path, self._imports[file][name])
 
     @property
     def _first_seed(self) -> Any:
@@ -151,88 +124,11 @@ class SweepPlan:
             columns[key] = values if numeric else [names[choices.index(one)] for one in values]
         return columns
 
-    def job(self, cell: Cell) -> SweepJob:
-        """The run, resolved here: a worker on another machine has none of the user's files."""
+    def scenario(self, cell: Cell) -> Scenario:
         try:
-            scenario = self._load(self.variants[cell.variant] | {"seed": cell.seed})
+            return self._load(self.variants[cell.variant] | {"seed": cell.seed})
         finally:
             self._inputs.check()
-        sources = {file: self._plug_ins[file] for file in plugins.files(scenario)}
-        words = set(program_paths(scenario))
-        programs = {file: self._programs[file] for file in words & self._programs.keys()}
-        modules = {name: one for file in sources for name, one in self._imports[file].items()}
-        named = named_data(scenario)
-        folders = list(filter(os.path.isdir, named))
-        return SweepJob(
-            scenario,
-            sources,
-            self.identity.version,
-            programs,
-            modules,
-            self._call,
-            data={file: self._data[file] for file in named if file in self._data},
-            data_folders=folders,
-            folder=os.getcwd(),
-            began=self._began,
-            watched=[os.path.abspath(one) for one in [*places(scenario), *folders]],
-        )
-
-    def check_unchanged(self) -> None:
-        """A run counts only if this passes after its end, as it may read a file at any time."""
-        self._inputs.check()
-
-    def changed_file(self, outcomes: Collection[RunFigures]) -> str | None:
-        """A module or data that these runs read, and that other runs did or would find changed.
-
-        Only a run can tell which file its code means, once that has edited the path.
-        """
-        told = self._located(outcome.imported for outcome in outcomes)
-        here = file_digests({file for file, _ in told})
-        for file, digest in sorted(told):
-            if {self._imported.setdefault(file, digest), here.get(file, digest)} != {digest}:
-                return file
-        opened = self._located(outcome.opened for outcome in outcomes)
-        for file, digest in opened:
-            now = plug_in_data.digest(file, self._began)
-            self._opened.setdefault(file, set()).update({digest, now} - {plug_in_data.MISSING})
-        for file, _ in sorted(opened):
-            if len(self._opened[file]) > 1 and plug_in_data.OUTPUT not in self._opened[file]:
-                return file
-        return None
-
-    def lost_file(self, outcomes: Collection[RunFigures]) -> str | None:
-        """One that these runs only read, and that this machine had then, but has no more."""
-        told = [files for outcome in outcomes for files in (outcome.imported, outcome.opened)]
-        output = {file for file, digest in self._located(told) if digest == plug_in_data.OUTPUT}
-        had = {self._path(name) for name in set().union(*told) if not os.path.isabs(name)}
-        return next(itertools.filterfalse(os.path.isfile, sorted(had - output)), None)
-
-    def portable(self, outcome: RunFigures) -> RunFigures:
-        """Each of its files that is here gets a second name, which holds if the project is moved.
-
-        That is the number of a plug-in's folder or the working one, and the path from there.
-        """
-
-        def renamed(files: dict[str, str]) -> dict[str, str]:
-            found = dict(files)
-            for file, digest in files.items():
-                path = Path(file)
-                home = next(filter(path.is_relative_to, self._homes), None)
-                if home and COPIES not in path.parts and os.path.isfile(path):
-                    found[f"{self._homes.index(home)}/{path.relative_to(home)}"] = digest
-            return found
-
-        return msgspec.structs.replace(
-            outcome, imported=renamed(outcome.imported), opened=renamed(outcome.opened)
-        )
-
-    def _located(self, told: Iterable[dict[str, str]]) -> set[tuple[str, str]]:
-        entries = {entry for files in told for entry in files.items()}
-        return {(self._path(name), digest) for name, digest in entries}
-
-    def _path(self, name: str) -> str:
-        home, _, rest = name.partition("/")
-        return os.path.join(self._homes[int(home)], rest) if home else name
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""
@@ -254,7 +150,7 @@ class SweepPlan:
 
     def _first_that_runs(
         self, variant: Mapping[str, object], seeds: int, notify: Callable[[str], None]
-    ) -> tuple[Scenario, dict[str, dict[str, Path]]]:
+    ) -> Scenario:
         """One seed may draw a grid that cannot be run. If several do, the input is wrong."""
         errors = []
         for step in range(min(seeds, _SEEDS_TRIED) if type(self._first_seed) is int else 1):
@@ -262,14 +158,15 @@ class SweepPlan:
                 seed = {"seed": self._first_seed + step} if step else {}
                 scenario = self._load({**variant, **seed}, notify)
                 name = str(self._source) if self._is_file else scenario.name
-                return scenario, plugins.hosted(scenario, _checked, scenario, name)
+                precheck(scenario, name, plug_ins=True)
+                return scenario
             except InputError as error:
                 errors.append(error)
         raise errors[0]
 
 
 class _Inputs:
-    """The scenario as the user wrote it, the options, and every file that these name.
+    """The scenario as the user wrote it, the options, and the tables that these name.
 
     A digest of the first seed's runs would miss a change in what other seeds draw.
     """
@@ -290,18 +187,12 @@ class _Inputs:
             self.tables = _plain("scenario", tables)
         given = [self.tables, options]
         digest = hashlib.sha256(classes.by_name(repr(given)).encode())
-        for word in dict.fromkeys(words_in(given)):
-            name = os.path.expanduser(word.rpartition(":")[0] if ".py:" in word else word)
-            for path in dict.fromkeys(folder / name for folder in folders):
+        for word in dict.fromkeys(words_in(_less_users_code(given))):
+            for path in dict.fromkeys(folder / os.path.expanduser(word) for folder in folders):
                 if os.path.isfile(path):
                     self._files[path] = _version(path)
                     digest.update(read_bytes(path))
         self.sha256 = digest.hexdigest()
-
-    def add(self, path: Path, digest: str) -> None:
-        """A file that only the resolved scenario names, such as a program on the PATH."""
-        self._files.setdefault(path, _version(path))
-        self.mix(digest)
 
     def mix(self, digest: str) -> None:
         self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
@@ -309,17 +200,17 @@ class _Inputs:
     def check(self) -> None:
         for path, version in self._files.items():
             if _version(path) != version:
-                raise SimulatorError(
-                    f"{path} changed during the sweep, so the runs would differ. If they write it "
-                    "themselves, delete it before each start, or name it inside a longer word, "
-                    "as in --log=FILE"
-                )
+                raise SimulatorError(f"{path} changed during the sweep, so the runs would differ")
 
 
-def _checked(scenario: Scenario, name: str) -> dict[str, dict[str, Path]]:
-    """By a plug-in's file, the local modules that it imports."""
-    precheck(scenario, name, plug_ins=True)
-    return {file: plugins.reached(file) for file in plugins.files(scenario)}
+def _less_users_code(value: object) -> object:
+    """Tables or overrides without the keys whose files the sweep's copy has."""
+    if isinstance(value, list):
+        return list(map(_less_users_code, value))
+    if not isinstance(value, Mapping):
+        return value
+    kept = (key for key in value if _USERS_KEYS.isdisjoint(str(key).split(".")))
+    return {key: _less_users_code(value[key]) for key in kept}
 
 
 def _refuse_class(scenario: Scenario) -> NoReturn:

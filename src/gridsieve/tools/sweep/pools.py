@@ -12,6 +12,7 @@ from threading import Thread
 from typing import TYPE_CHECKING, NamedTuple
 
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.scenario import Scenario
 from gridsieve.system import workers
 from gridsieve.tools.sweep import trial
 from gridsieve.tools.sweep.trial import RunFigures, SweepJob
@@ -26,7 +27,7 @@ SILENT_SECONDS = 120  # for which a scheduler may not answer
 
 
 class Pool(NamedTuple):
-    submit: Callable[[SweepJob], Future[RunFigures]]
+    submit: Callable[[Scenario], Future[RunFigures]]
     size: Callable[[], int]  # how many runs it can do at once, now
 
 
@@ -49,7 +50,10 @@ def local(count: int, folder: Path) -> Iterator[Pool]:
 
 @contextmanager
 def cluster(
-    address: str, notify: Callable[[str], None], wait_s: float | None = None
+    address: str,
+    job_of: Callable[[Scenario], SweepJob],
+    notify: Callable[[str], None],
+    wait_s: float | None = None,
 ) -> Iterator[Pool]:
     """Dask itself runs again whatever a lost worker had in hand.
 
@@ -87,7 +91,7 @@ def cluster(
         return int(threads)
 
     try:
-        yield Pool(lambda job: executor.submit(_on_worker, job), size)
+        yield Pool(lambda scenario: executor.submit(_on_worker, job_of(scenario)), size)
     except distributed.KilledWorker as error:
         raise SimulatorError(f"one run took down several workers in turn: {error}") from None
     finally:

@@ -1,12 +1,8 @@
 """One run of a sweep, as a worker does it, and the figures that are kept of it."""
 
-import hashlib
 import os
 import tempfile
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from copy import deepcopy
-from itertools import filterfalse
+from collections.abc import Sequence
 from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING, NamedTuple
@@ -15,31 +11,23 @@ from msgspec import Struct, json, structs
 
 from gridsieve import plugins
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import data, imports, opens
-from gridsieve.plugins.identity import file_digests, program_digests
+from gridsieve.plugins.copy import OUTPUT
+from gridsieve.plugins.named import Role
 from gridsieve.scenario import Scenario
-from gridsieve.system import folders
 from gridsieve.system.version import build
 from gridsieve.tools.sweep.detection import Detection
 
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
 
-COPIES = "gridsieve-plug-ins"  # the folder in which a worker elsewhere keeps plug-ins
-
 
 class SweepJob(NamedTuple):
+    """A run for another machine."""
+
     scenario: Scenario
-    plug_ins: dict[str, bytes]  # each file's content, by its path where the sweep was started
     version: str
-    programs: dict[str, str]  # their `program_digests` where the sweep was started
-    imports: dict[str, str]  # the digests of the local modules that plug-ins import, by name
-    call: str  # is new each time that a sweep is started or resumed
-    data: Mapping[str, str] = {}  # the `data_digests` where the sweep was started
-    data_folders: Sequence[str] = ()  # that options name there
-    folder: str = ""  # the working folder there
-    began: float = 0.0  # when it was started or resumed
-    watched: Sequence[str] = ()  # the folders there in which plug-ins may find data
+    code: bytes | None = None  # the sweep's copy of the user's files
+    data_folders: Sequence[str] = ()  # that options name where the sweep was started
 
 
 class RunFigures(Struct, kw_only=True):
@@ -74,14 +62,11 @@ class RunFigures(Struct, kw_only=True):
     islands_outside_assumptions: int | None = None
     error: str | None = None
     detection: Detection | None = None
-    imported: dict[str, str] = {}  # by file, the digests of the local modules that the run imported
-    opened: dict[str, str] = {}  # the same of the files that it opened in the watched folders
+    files: dict[str, str] = {}  # by path, the digests of those that another machine has found
 
     def repeats(self, other: "RunFigures") -> bool:
-        """Whether it is the same result, once stored. Only a worker's first run imports."""
-        one, two = (
-            json.encode(structs.replace(run, imported={}, opened={})) for run in (self, other)
-        )
+        """Whether it is the same result, once stored."""
+        one, two = (json.encode(structs.replace(run, files={})) for run in (self, other))
         return json.decode(one) == json.decode(two)  # type: ignore[no-any-return]
 
     @classmethod
@@ -135,34 +120,18 @@ class RunFigures(Struct, kw_only=True):
         )
 
 
-def attempt(job: SweepJob, scratch: Path) -> RunFigures:
-    """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
-    return plugins.hosted(job.scenario, _witnessed, job, scratch, {})
+def attempt(scenario: Scenario, scratch: Path) -> RunFigures:
+    """Run and judge it in a folder under `scratch`, which is gone again afterwards."""
+    return plugins.hosted(scenario, _figures, scenario, scratch.absolute())
 
 
-def _witnessed(job: SweepJob, scratch: Path, homes: dict[str, str]) -> RunFigures:
-    """``homes`` has the folder that each folder of a plug-in's copy stands for."""
-    with imports.witnessed(scratch) as imported, tempfile.NamedTemporaryFile(dir=scratch) as notes:
-        reads = data.Reads(Path(notes.name).absolute(), job.began)
-        if job.watched:
-            opens.watch(reads.in_folders({folder: folder for folder in job.watched} | homes))
-        try:
-            figures = _figures(job, scratch)
-        finally:
-            opens.watch()
-        opened = reads.digests().items()
-    figures.opened = {file: digest for file, digest in opened if os.path.isfile(file)}
-    figures.imported = imported
-    return figures
-
-
-def _figures(job: SweepJob, scratch: Path) -> RunFigures:
+def _figures(scenario: Scenario, scratch: Path) -> RunFigures:
     from gridsieve.tools.scratch import scratch_run
     from gridsieve.tools.sweep.labelling import measure
 
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
-            run = scratch_run(job.scenario, folder)
+            run = scratch_run(scenario, folder)
         except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
             return RunFigures(error=str(error))
         if run.verdict.inconclusive:
@@ -173,67 +142,26 @@ def _figures(job: SweepJob, scratch: Path) -> RunFigures:
                 promises=dict(run.verdict.promises),
                 error=words,
             )
-        return RunFigures.of(run.verdict, job.scenario, measure(run))
+        return RunFigures.of(run.verdict, scenario, measure(run))
 
 
 def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
-    """The same on another machine, with copies of the plug-ins that the job brought along."""
+    """The same on another machine, with the copy of the user's files that the job has brought."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")
-    for file, _ in job.programs.items() - program_digests(job.scenario).items():
-        raise InputError(f"a worker lacks the program {file}, or has another build of it")
-    copies = {file: _copy(job, Path(file), scratch) for file in job.plug_ins}
-
-    def moved(spec: str) -> str:
-        file, _, name = spec.rpartition(":")
-        return f"{copies[file]}:{name}" if file in copies else spec
-
-    scenario = deepcopy(job.scenario)
-    scenario.control.policy = moved(scenario.control.policy)
-    for island in scenario.islands:
-        island.policy = island.policy and moved(island.policy)
-        island.plant = island.plant and moved(island.plant)
-    for event in scenario.events:
-        event.attack = event.attack and moved(event.attack)
-    homes = {str(copies[file].parent): str(Path(file).resolve().parent) for file in copies}
-    job = job._replace(scenario=scenario)
-    return plugins.hosted(scenario, _as_at_home, job, scratch.absolute(), homes)
-
-
-def _as_at_home(job: SweepJob, scratch: Path, homes: dict[str, str]) -> RunFigures:
-    """A plug-in may pass over a file or a module that it does not find, and give other results."""
-    if (job.plug_ins or job.scenario.programs) and os.path.isdir(
-        job.folder
-    ):  # this process is theirs alone
-        os.chdir(job.folder)
-    for file, digest in job.data.items():
-        _require(f"{file}, which an option names", file_digests([file]).get(file), digest)
-    for folder in filterfalse(os.path.isdir, job.data_folders):
-        raise InputError(f"a worker lacks the folder {folder}, which an option names")
-    figures = _witnessed(job, scratch, homes)
-    reached = [plugins.reached(file) for file in plugins.files(job.scenario)]
-    near = {name: path for modules in reached for name, path in modules.items()}
-    for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
-        file = str(near.get(name) or imports.origin(name))
-        _require(f"{name}, which a plug-in imports", file_digests([file]).get(file), digest)
+    with plugins.received(job.code, "a worker", scratch) as copy:
+        if copy is None:
+            return attempt(job.scenario, scratch)
+        for folder in job.data_folders:  # a plug-in may pass over what it does not find
+            if not os.path.isdir(copy.place(folder)):
+                raise InputError(
+                    f"a worker lacks the folder {folder}, which an option names. "
+                    "To send it along, list it in the scenario's `files`"
+                )
+        figures = attempt(job.scenario, scratch)
+        for entry in copy.entries():
+            if copy.is_output(entry):
+                figures.files[entry.path] = OUTPUT
+            elif entry.role is Role.FOUND:
+                figures.files[entry.path] = entry.digest
     return figures
-
-
-def _require(what: str, found: str | None, wanted: str) -> None:
-    if found != wanted:
-        raise InputError(f"a worker {'has another version of' if found else 'lacks'} {what}")
-
-
-def _copy(job: SweepJob, file: Path, scratch: Path) -> Path:
-    """The plug-in that the job brought, among links to what this machine has around its path."""
-    content, file = job.plug_ins[str(file)], file.resolve()
-    key = hashlib.sha256(job.call.encode() + bytes(file) + content).hexdigest()
-    root = scratch / COPIES / key
-    if not (copy := root / file.relative_to(file.anchor)).exists():
-        copy.parent.mkdir(parents=True, exist_ok=True)
-        for own in (file, *file.parents[:-1]):
-            for beside in set(own.parent.glob("*")) - {own}:
-                with suppress(FileExistsError):  # another thread was first
-                    (root / beside.relative_to(file.anchor)).symlink_to(beside)
-        folders.publish(copy, content)
-    return copy

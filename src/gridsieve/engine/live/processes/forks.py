@@ -14,7 +14,6 @@ from gridsieve.engine.live.processes.plan import Plan
 from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.errors import InputError, SimulatorError, Superseded
-from gridsieve.plugins.loading import KEPT
 from gridsieve.records.observations import Failed
 from gridsieve.system import kernel
 from gridsieve.system.children import die_with, flush_output, reseed_numpy
@@ -31,8 +30,6 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
     try:
         die_with(parent)
         reseed_numpy()
-        if birth.restart is None:  # an attack that is injected later is meant as it is then
-            KEPT.clear()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if birth.worker < len(plan.holds):

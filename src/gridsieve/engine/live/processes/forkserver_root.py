@@ -10,7 +10,6 @@ import pickle
 import signal
 import sys
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -18,10 +17,7 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import footprint, forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
-from gridsieve.plugins import imports, opens
-from gridsieve.plugins.hosts import RESTART_CHECKS, keep
-from gridsieve.plugins.identity import output_noter
-from gridsieve.records.raw import FOLDER, OUTPUTS
+from gridsieve.errors import SimulatorError
 from gridsieve.system import kernel, processes, threads
 from gridsieve.system.children import die_with
 
@@ -54,22 +50,11 @@ def _start(launcher: int, planned: int) -> None:
     with open(planned, "rb") as file:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path
-    outputs = Path(plan.shared.folder, FOLDER, OUTPUTS)
-    watchers = [output_noter(plan.named, outputs)] if plan.named else []
-    if plan.reads:
-        RESTART_CHECKS.append(plan.reads.require_first_modules)
-        imports.watch(plan.reads.imported)
-        watchers += [plan.reads.in_folders(plan.named_folders)] if plan.named_folders else []
-        if plan.home:
-            opens.watch_code(partial(plan.reads.ran, plan.home))
-    opens.watch(*watchers)
+    plugins.enter(plan.copy, plan.seed, Path(plan.shared.folder))
     for scenario in plan.scenarios:
         with suppress(Exception):  # each worker reports its own failure
             if not plugins.share(scenario.control.policy):
                 plan = plan._replace(reloads=not plan.waits)
-    for name in plan.files:
-        with suppress(OSError):  # likewise
-            keep(name, [])
     kept = sorted(kernel.open_descriptors() - {*plan.descriptors()})
     plan.key_tables.lend()
     footprint.gather_code()
@@ -89,6 +74,11 @@ def _start(launcher: int, planned: int) -> None:
         if pid in servers and status != 0:
             os._exit(1)
         servers.discard(pid)
+    try:
+        if plan.copy:
+            plan.copy.require_intact()
+    except SimulatorError as error:
+        plan.shared.observer(len(plan.children)).tell(forks.failure("a fork server", error))
     os._exit(0)
 
 

@@ -1,11 +1,10 @@
 """What the launcher hands to a host's fork servers."""
 
-from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.worker import Shared
-from gridsieve.plugins.data import Reads
+from gridsieve.plugins import Copy
 from gridsieve.scenario.model import Event, Program, Scenario
 
 
@@ -41,11 +40,7 @@ class Plan(NamedTuple):
     configs: int
     key_tables: KeyTables
     wait_s: float = 0.0  # for an FMU to terminate
-    named: Mapping[str, list[str]] = {}  # the paths of each word that a rejoin compares
-    named_folders: Mapping[str, str] = {}  # whose data the hosts compare
-    home: str = ""  # the folder of the first plug-in, if they compare its code
-    reads: Reads | None = None  # if there are plug-ins
-    files: Sequence[str] = ()  # of plug-ins in Python
+    copy: Copy | None = None  # of the user's files
     waits: bool = True  # else time is strict
     reloads: bool = False  # it is, and controllers load a policy's file for themselves
 

@@ -16,7 +16,7 @@ from gridsieve.tools.sweep.plan import Cell, Identity
 from gridsieve.tools.sweep.trial import RunFigures
 
 IDENTITY = "sweep.json"
-LEDGER = "finished.jsonl"
+FINISHED = "finished.jsonl"
 
 
 class _Entry(msgspec.Struct):
@@ -46,7 +46,7 @@ class FinishedRuns:
 
 
 @contextmanager
-def open_ledger(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
+def open_finished(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
     """Take a new folder, or one that the same sweep has worked in and no other process has open."""
     mark = folder / IDENTITY
     resumed = mark.is_file()
@@ -68,7 +68,7 @@ def open_ledger(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
         if not folders.lock(descriptor, fcntl.LOCK_EX):
             raise InputError(f"{folder}: this sweep is still running in another process")
         files.callback(folders.lock, descriptor, fcntl.LOCK_UN)  # a fork may outlast the sweep
-        yield FinishedRuns(folder / LEDGER, files)
+        yield FinishedRuns(folder / FINISHED, files)
 
 
 def another_sweep(folder: Path, cause: str) -> InputError:
