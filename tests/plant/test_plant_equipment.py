@@ -89,7 +89,10 @@ def test_a_slow_current_loop_that_trails_a_moving_limit_says_that_it_is_at_one()
 def test_a_relay_ends_a_collapse_and_closes_again_later(tmp_path, dynamics):
     trip = {"at": 250, "until": 280, "do": "trip", "nodes": ["i/b"]}
     tables = {"events": [trip], "converters": {"dynamics": dynamics}}
-    done = run(site({"load_kw": 30}, x=SHED | {"load_kw": 55}, **tables), tmp_path)
+    done = run(
+        site({"load_kw": 30}, x=SHED | {"load_kw": 55, "reconnect_after_ms": 500 * 3600}, **tables),
+        tmp_path,
+    )
     shed = np.flatnonzero(by_round(done, "equipment", "shed")["i/x"])
     voltage = by_round(done, "buses", "voltage")["i/x"]
     assert 253 <= shed[0] <= 256 and 50 <= len(shed) == shed[-1] - shed[0] + 1 < 55
@@ -189,3 +192,45 @@ def test_profiles_that_disagree_on_the_time_leave_a_battery_without_one():
     site(series=series)
     with pytest.raises(InputError, match=r"compress: .* they have 1 and 60"):
         site({"capacity_kwh": 10}, series=series)
+
+
+def outage(compress, hours, *events, pump=None, rounds=None):
+    """The load needs all three converters, and `a` is away for so many hours from round 250."""
+    away = {"at": 250, "until": 250 + round(hours * 360_000 / compress), "do": "trip"}
+    steady = {"drives": "scale", "nodes": ["i/x"], "rounds": [0], "values": [1.0]}
+    return site(
+        *[{"max_kw": kw} for kw in (50, 8, 8)],
+        {"load_kw": 40, "shed_below": 0.9} | (pump or {}),
+        events=events or [away | {"nodes": ["i/a"]}],
+        series=[steady | {"compress": compress}],
+        rounds=rounds or away["until"] + 100,
+    )
+
+
+@pytest.mark.parametrize("compress", [60, 900, 3600])
+def test_an_outage_costs_the_same_energy_at_any_compression(tmp_path, compress):
+    verdict = run(outage(compress, 0.5), tmp_path).verdict
+    assert verdict.islands[0].energy.unserved_kwh["i/x"] == pytest.approx(20, rel=0.1)
+    assert verdict.promises["safe"] == "held"
+
+
+def test_a_stated_wait_is_in_the_profiles_time_too(tmp_path):
+    done = run(outage(3600, 0.1, pump={"reconnect_after_ms": 3_600_000}, rounds=500), tmp_path)
+    assert by_round(done, "equipment", "shed")["i/x"].sum() == pytest.approx(100, abs=3)
+
+
+def test_a_relay_does_not_chatter_under_an_attack_that_no_forecast_knows_of(tmp_path):
+    drive = {"attack": "drive", "options": {"setpoint": 0.8}}
+    hijack = {"at": 250, "do": "hijack", "nodes": ["i/a"]} | drive
+    scenario = outage(3600, 0, hijack, rounds=700)
+    scenario.islands[0].buses[0].min_kw = 0  # so the others hold the voltage without the load
+    shed = by_round(run(scenario, tmp_path), "equipment", "shed")["i/x"]
+    assert shed.astype(int).diff().clip(0).sum() == 2
+
+
+def test_pv_gives_only_what_its_own_section_can_take(tmp_path):
+    apart = {"at": 0, "do": "line", "lines": [["i/a", "i/b"], ["i/a", "i/c"]]}
+    scenario = site(b={"min_kw": -10}, c={"mppt": True}, sun=[45], events=[apart], rounds=300)
+    plant = run(scenario, tmp_path).frame("plant").query("round == 299").set_index("node")
+    assert (50 * plant.share * plant.voltage)["i/c"] == pytest.approx(0.85 * 10, rel=0.01)
+    assert plant.voltage.max() < 1.02

@@ -14,7 +14,9 @@ from mypy_extensions import i64
 
 from gridsieve.plant.circuit import BROWNOUT, tracked
 from gridsieve.plant.model import State
+from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario import equipment as stated
+from gridsieve.scenario.breakers import joined_buses, node_buses
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
@@ -23,6 +25,7 @@ if TYPE_CHECKING:
 _SOLAR_PART: Final = 0.85  # of what the island can take. The rest is room for its errors and steps.
 _TAPER_SOC: Final = 0.05  # over which a battery that fills up asks for less and less of the sun
 _TAPER_ROUNDS: Final = 20.0  # that this takes at least, at its rating
+_LASTING_ROUNDS: Final = 200  # for which the grid must be able to carry a load that comes back
 
 
 def _given(value: float | None, default: float) -> float:
@@ -58,23 +61,64 @@ class Battery:
 
 @final
 class Relay:
-    def __init__(self, at: int, slot: int, bus: Bus, round_ms: float) -> None:
+    """It closes again in the profiles' time if the grid can carry its load.
+
+    A try that is bound to fail takes rounds of the run, however much time each stands for. So such
+    tries keep the run's pace, and fill the same small part of an outage at any `compress`.
+    """
+
+    def __init__(self, at: int, slot: int, bus: Bus, round_ms: float, round_hours: float) -> None:
         self.at: i64 = at
         self.slot: i64 = slot
         self.is_open = False
-        self._below = bus.shed_below or 0.0
-        self._to_open: i64 = ceil(_given(bus.shed_after_ms, stated.SHED_AFTER_MS) / round_ms)
+        self.below = bus.shed_below or 0.0
+        self.to_open: i64 = ceil(_given(bus.shed_after_ms, stated.SHED_AFTER_MS) / round_ms)
         closing_ms = _given(bus.reconnect_after_ms, stated.RECONNECT_AFTER_MS)
-        self._to_close: i64 = ceil(closing_ms / round_ms)
+        self._to_close: i64 = max(ceil(round(closing_ms / (3_600_000 * round_hours), 6)), 1)
+        self._to_try: i64 = max(ceil(closing_ms / round_ms), self._to_close)
         self._rounds: i64 = 0  # for which the voltage has called for its other state
+        self._doubt: i64 = (
+            0  # the rounds for which it has yet to stay closed, to bear out a forecast
+        )
 
     def watch(self, voltage: float) -> None:
-        if (voltage < self._below) == self.is_open:
+        if self._doubt and not self.is_open:
+            self._doubt -= 1
+        if (voltage < self.below) == self.is_open:
             self._rounds = 0
             return
         self._rounds += 1
-        if self._rounds >= (self._to_close if self.is_open else self._to_open):
-            self.is_open, self._rounds = not self.is_open, 0
+        if self._rounds >= (self._to_try if self.is_open else self.to_open):
+            self._switch()
+
+    def has_waited(self) -> bool:
+        return self.is_open and self._rounds >= self._to_close
+
+    def consider(self, can_carry: bool) -> None:
+        """A forecast knows of no attack. One that has proved wrong counts only once it changes."""
+        if not can_carry:
+            self._doubt = 0
+        elif not self._doubt:
+            self._doubt = _LASTING_ROUNDS
+            self._switch()
+
+    def _switch(self) -> None:
+        self.is_open, self._rounds = not self.is_open, 0
+
+
+@final
+class _Section:
+    """Buses that closed lines join, by their places in ``Island.bus_order``."""
+
+    def __init__(self, island: Island, buses: list[int]) -> None:
+        converters = island.converters
+        self._buses = vec[i64](buses)
+        self.converters = vec[i64]([bus for bus in buses if bus < len(converters)])
+        self.solar = vec[i64]([bus for bus in self.converters if converters[bus].mppt])
+        self.nodes = vec[i64]([at for at, bus in enumerate(node_buses(island)) if bus in buses])
+
+    def total(self, by_bus: vec[float]) -> float:
+        return fsum([by_bus[bus] for bus in self._buses])
 
 
 @final
@@ -90,9 +134,15 @@ class Equipment:
         buses = [(place[bus.name], slot, bus) for slot, bus in enumerate(island.equipped_buses)]
         hours, ms = stated.round_hours(scenario, island), scenario.round_ms
         self._schedule, self._share_limit = schedule, stated.most_share(scenario)
+        self._safe_share = float(scenario.limits.share)
         self._batteries = [Battery(a, s, bus, hours) for a, s, bus in buses if bus.capacity_kwh]
-        self._relays = [Relay(a, s, bus, ms) for a, s, bus in buses if bus.shed_below]
+        relays = [Relay(a, s, bus, ms, hours) for a, s, bus in buses if bus.shed_below]
+        self._relays = sorted(relays, key=lambda relay: -relay.to_open)  # the most important first
+        self._outlook = SteadyState(island, [line.ohm for line in island.lines], schedule)
         self._solar = vec[i64]([at for at, _, bus in buses if bus.mppt])
+        self._island = island
+        self._rewirings: i64 = -1  # the schedule's, when the next was made
+        self._sunny: list[_Section] = []  # the sections with PV
         self._converters = vec[i64]([at for at, _, bus in buses if bus.rating_kw])  # by slot
         self._rating = vec[float](island.base_kw[: len(island.converters)])
         # The share of the sun's surplus that each converter would take, if its limits let it.
@@ -106,15 +156,18 @@ class Equipment:
         """Put this round's limits and shed loads into the schedule."""
         schedule, row, slots = self._schedule, self.row, self._slots
         schedule.advance(round)
+        if self._rewirings != schedule.rewirings:
+            self._rewirings = schedule.rewirings
+            pieces = joined_buses(self._island, [count == 0 for count in schedule.openings])
+            sections = [_Section(self._island, buses) for buses in pieces]
+            self._sunny = [section for section in sections if len(section.solar)]
+        for relay in self._relays:
+            if relay.has_waited():
+                relay.consider(self._can_carry(relay))
         for relay in self._relays:
             schedule.shed(relay.at, relay.is_open)
             row[3 * slots + relay.slot] = 1.0 if relay.is_open else 0.0
-        for battery in self._batteries:
-            level = max(self._voltage[battery.at], BROWNOUT)
-            schedule.narrow(battery.at, battery.least_power() / level, battery.most_power() / level)
-            self._wanted[battery.at] = battery.wanted_share()
-        if len(self._solar):
-            self._track_the_sun()
+        self._limit_sources(1.0)
         for slot in range(i64(len(self._converters))):
             row[slots + slot] = schedule.min_share[self._converters[slot]]
             row[2 * slots + slot] = schedule.max_share[self._converters[slot]]
@@ -142,22 +195,46 @@ class Equipment:
         for relay in self._relays:
             relay.is_open = row[3 * self._slots + relay.slot] > 0.0
 
-    def _track_the_sun(self) -> None:
-        """Fix each PV's power at all that it has, or at the part that the island can take."""
+    def _limit_sources(self, rounds: float) -> None:
+        """Each battery may give what would empty it within so many rounds."""
+        for battery in self._batteries:
+            level = max(self._voltage[battery.at], BROWNOUT)
+            least, most = battery.least_power(), battery.most_power() / rounds
+            self._schedule.narrow(battery.at, least / level, most / level)
+            self._wanted[battery.at] = battery.wanted_share()
+        for section in self._sunny:
+            self._track_the_sun(section)
+
+    def _can_carry(self, closing: Relay) -> bool:
+        """Whether the grid has a steady state with this relay closed, in which none would open."""
+        for relay in self._relays:
+            self._schedule.shed(relay.at, relay.is_open and relay is not closing)
+        self._limit_sources(float(_LASTING_ROUNDS))
+        share, voltage = self._outlook.find(closing.at), self._outlook.circuit.voltage
+        if share is None or share > self._safe_share:
+            return False
+        closed = [relay for relay in self._relays if relay is closing or not relay.is_open]
+        return all(voltage[relay.at] >= relay.below for relay in closed)
+
+    def _track_the_sun(self, section: _Section) -> None:
+        """Fix each PV's power at all that it has, or at the part that its section can take."""
         schedule, rating = self._schedule, self._rating
         # A forced current brings more power in a swell, which would last if the PV did not yield.
-        highest, current = max(max(self._voltage), 1.0), fsum(schedule.current_kw)
+        highest = 1.0
+        for node in section.nodes:
+            highest = max(highest, self._voltage[node])
+        current = section.total(schedule.current_kw)
         swell, current = max(_SOLAR_PART * highest, 1.0), min(current, highest * current)
-        load = fsum(schedule.power_kw) + current + fsum(schedule.resistance_kw)
+        load = section.total(schedule.power_kw) + current + section.total(schedule.resistance_kw)
         room, sun = min(load, _SOLAR_PART * load), 0.0
-        for at in range(i64(len(rating))):
+        for at in section.converters:
             taken = min(-schedule.min_share[at], self._wanted[at] * self._share_limit)
             if self._wanted[at]:
                 room += rating[at] * min(swell * taken, _SOLAR_PART * taken)
-        for at in self._solar:
+        for at in section.solar:
             schedule.narrow(at, 0.0, self._share_limit)
             sun += rating[at] * schedule.max_share[at]
         part = max(room, 0.0) / sun if sun > max(room, 0.0) else 1.0
-        for at in self._solar:
+        for at in section.solar:
             power = max(part * schedule.max_share[at], schedule.min_share[at])
             schedule.min_share[at] = schedule.max_share[at] = power

@@ -30,24 +30,26 @@ class SteadyState:
         self._rewirings: i64 = -1
         self._fed: list[list[int]] = []  # the buses of each section that has a converter
 
-    def find(self) -> float | None:
+    def find(self, around: int | None = None) -> float | None:
         """The share of the converters that no limit of their own holds, even if it is over 1.5.
 
         Of several sections, that is the most loaded one's, and those without a converter are left
         at nominal. None if the limits leave too little, or if it takes a brownout. Each pass splits
-        the loads' currents among the converters, and sends them through the lines.
+        the loads' currents among the converters, and sends them through the lines. With a bus,
+        only the section ``around`` it is solved.
         """
         if self._rewirings != self._schedule.rewirings:
             self._rewire()
         circuit = self.circuit
         voltage, rating = circuit.voltage, circuit.rating
-        sources = [[bus for bus in buses if bus < len(rating)] for buses in self._fed]
+        fed = [buses for buses in self._fed if around is None or around in buses]
+        sources = [[bus for bus in buses if bus < len(rating)] for buses in fed]
         values = zeros(len(voltage))
         for at in range(i64(len(voltage))):
             voltage[at] = 1.0
         for _ in range(_PASSES):
             greatest = change = 0.0
-            for buses, converters in zip(self._fed, sources, strict=True):
+            for buses, converters in zip(fed, sources, strict=True):
                 for bus in buses:
                     values[bus] = -circuit.load(bus)[0]
                 share = self._split(converters, -fsum([values[bus] for bus in buses]))
@@ -58,7 +60,7 @@ class SteadyState:
                 for bus in converters:
                     values[bus] += circuit.share[bus] * rating[bus]
             self._mesh.solve(values)
-            for buses, converters in zip(self._fed, sources, strict=True):
+            for buses, converters in zip(fed, sources, strict=True):
                 shift = 1.0 - fsum([values[bus] for bus in converters]) / float(len(converters))
                 for bus in buses:
                     change = max(change, abs(values[bus] + shift - voltage[bus]))

@@ -113,7 +113,7 @@ def _is_slip(given: str, key: str) -> bool:
 
     theirs = key.split("_")
     return is_like(given, key, 0.88) or all(
-        any(is_like(word, one, 0.7) or one.startswith(word) for one in theirs)
+        any(is_like(word, one, 0.7) or one.startswith(word[:4]) for one in theirs)
         for word in re.split(r"[\W_]+", given)
     )
 

@@ -49,10 +49,11 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
         for line in lines_at(island, bus)
     ]
     near, far = np.array([*((node, -1) for node in range(size)), *taps]).T
-    plants = [] if island.plant or case.settings.rig else [_Replay(case, [])]
+    plants = [] if island.plant or case.settings.rig else [_Replay(case, None)]
     batteries = [at for at, bus in enumerate(island.converters) if bus.capacity_kwh]
     panels = [at for at, bus in enumerate(island.converters) if bus.mppt]
-    if plants and batteries:  # rounded setpoints can shift the round in which one runs out
+    # Rounded setpoints can shift the round in which a battery runs out, or a relay closes.
+    if plants and (batteries or any(bus.shed_below for bus in island.buses)):
         plants.append(_Replay(case, batteries))
     if plants and panels:
         plants.append(_Replay(case, [*batteries, *panels]))
@@ -85,14 +86,18 @@ def _ripples(chunk: Chunk) -> tuple[Array, Array]:
 
 
 class _Replay:
-    """The ``plain`` converters take their recorded limits as currents.
-
-    So did all PV and batteries up to 0.4.0, whose limits followed other rules than today's.
+    """If given, the ``plain`` converters take their recorded limits as currents, and the relays
+    switch as recorded. In earlier releases, both followed other rules than today's.
     """
 
-    def __init__(self, case: Case, plain: list[int]) -> None:
-        island, self._plain = deepcopy(case.island), plain
-        for at in plain:
+    def __init__(self, case: Case, plain: list[int] | None) -> None:
+        island, self._plain = deepcopy(case.island), plain or []
+        self._relays: dict[int, int] = {}  # by place in `bus_order`, the column in the records
+        for at, bus in enumerate(island.bus_order):
+            if bus.shed_below and plain is not None:
+                bus.shed_below = None
+                self._relays[at] = island.points.index(f"{island.name}/{bus.name}")
+        for at in self._plain:
             island.converters[at].mppt = island.converters[at].capacity_kwh = None
         self._model = (DynamicModel if island.dynamics else StaticModel)(case.settings, island)
         self._plant = Plant(case.settings, island, self._model)
@@ -112,6 +117,8 @@ class _Replay:
                 setpoints[:] = followed[row]
                 for at in self._plain:
                     schedule.narrow(at, *(float(chunk.equipment[x][new][row, at]) for x in _LIMITS))
+                for at, column in self._relays.items():
+                    schedule.shed(at, bool(chunk.equipment["shed"][new][row, column] > 0))
             plant.step(chunk.start + row)
             found[row] = np.frombuffer(b"".join(buffers))
         in_step = np.logical_and.accumulate(ran & self._in_step)[:, None]
