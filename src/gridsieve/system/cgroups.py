@@ -11,7 +11,7 @@ _OWN = Path("/proc/self/cgroup")
 
 def cores() -> float:
     """How many cores this process can keep busy, under its affinity and any CPU quota."""
-    quotas = [text.split() for text in settings("cpu", "cpu.max")]
+    quotas = [text.split() for text in settings("cpu", "cpu.max") if text]
     old = _pairs("cpu", "cpu.cfs_quota_us", "cpu.cfs_period_us")
     shares = [number(quota) / number(period) for quota, period in [*quotas, *old]]
     return min([len(os.sched_getaffinity(0)), *(share for share in shares if share > 0)])
@@ -24,12 +24,12 @@ def room(controller: str, limit: str, used: str) -> float:
 
 def settings(controller: str, name: str) -> list[str]:
     """A setting of this process's control group, and of each one above it, in v1 or v2."""
-    return [text for group in _groups(controller) if (text := _read(group / name))]
+    return [_read(group / name) for group in _groups(controller)]
 
 
 def _pairs(controller: str, one: str, other: str) -> list[tuple[str, str]]:
     """Of the groups that state both settings."""
-    pairs = ((_read(group / one), _read(group / other)) for group in _groups(controller))
+    pairs = zip(settings(controller, one), settings(controller, other), strict=False)
     return [pair for pair in pairs if all(pair)]
 
 
@@ -57,4 +57,4 @@ def _mount(controller: str) -> Path:
 
 
 def number(text: str) -> float:
-    return math.inf if text == "max" else float(text)
+    return math.inf if text in ("max", "") else float(text)
