@@ -36,7 +36,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that is cut off before its first commit breaks `hold` or `durable`](a-node-is-cut-off-while-its-first-write-is-out.md)
 - [True isolations broke `stale` when a replaced host rejoined without a reinstatement](a-rejoined-host-lacked-a-reinstatement.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
-- [With dynamics, `export` and `screen` repeat a controller's test without its line currents](a-repeated-sensor-test-lacks-the-line-currents.md)
 - [A replaced machine still spoke for its host](a-replaced-machine-still-spoke-for-its-host.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A restart ran an edited module that a method imports](a-restart-ran-an-edited-module-of-a-method.md)
@@ -108,6 +107,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [With dynamics, `export` and `screen` repeat a controller's test without its line currents](a-repeated-sensor-test-lacks-the-line-currents.md)
 - [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
 - [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)

@@ -236,15 +236,15 @@ def test_gaps_in_the_setpoint_hide_no_fault_and_make_none(tmp_path, every):
     assert {one.node for one in screen(grid, tmp_path / "l.parquet").findings} == {"i/4"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its test gets no line currents")
 def test_with_dynamics_it_accuses_nobody_whom_the_controllers_find_sound(tmp_path):
     for seed in range(1, 21):
         scenario = gridsieve.load(Path(__file__).with_name("short-lines.toml"), seed=seed)
         run, table = readings(scenario, tmp_path / str(seed))
-        assert run.verdict.false_alarms or not screen(scenario, table).findings
+        pd.read_parquet(table).query("to.isna()").to_parquet(lineless := tmp_path / "log.parquet")
+        for log in (table, lineless):
+            assert run.verdict.false_alarms or not screen(scenario, log).findings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's setpoint may be brand new")
 def test_nor_a_converter_that_lags_in_a_slow_log(tmp_path):
     slow = {"converters.lag_ms": 30, "event.1.at": 399}
     for seed in range(1, 31):

@@ -16,7 +16,7 @@ from gridsieve.control.readings.supposition import refuted
 from gridsieve.control.sample import Sample
 from gridsieve.control.sensing.ohm import flows, ohm_room
 from gridsieve.control.sensing.sensors import Sensors
-from gridsieve.control.site import Site
+from gridsieve.control.site import Make, Site
 from gridsieve.errors import InputError
 from gridsieve.judge.terms import Array
 from gridsieve.records.rounding import STEP
@@ -228,6 +228,25 @@ class _IslandScreen:
         signals = (Signal(self._island.nodes[node], what) for what in RIPPLES)
         return [np.fmax(self._values(signal), 0.0) for signal in signals]
 
+    def _lines(self, site: Site) -> list[Array]:
+        """Its lines' currents, whose leaps show that one of its voltage is true.
+
+        For a line that is not logged, the current of the converter at its far end stands in.
+        """
+        grid, found = site.grid, []
+        for line, signal in zip(grid.feeders[site.index], self._line_signals(site), strict=True):
+            currents = self._values(signal)
+            if signal not in self._series and 0 <= line.far < grid.converters:
+                currents = self._values(Signal(self._names[line.far], "current"))
+                currents *= grid.ratings[line.far] / grid.ratings[site.index]
+            found.append(_bridged(currents) if grid.dynamic else np.zeros(len(currents)))
+        return found
+
+    def _line_signals(self, site: Site) -> list[Signal]:
+        island = self._island
+        lines = lines_at(island, island.node_buses[site.index])
+        return [Signal(site.name, "current", f"{island.name}/{line.to}") for line in lines]
+
     def _own_test(self, site: Site, voltage: Array) -> tuple[list[int], int]:
         """The times of its unsound samples, and how many were held against its droop line."""
         current, setpoint = (
@@ -241,7 +260,7 @@ class _IslandScreen:
         )
         known = np.flatnonzero(~np.isnan(voltage) & ~np.isnan(current))
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
-        columns += self._ripples(site.index)
+        columns += [*self._ripples(site.index), *self._lines(site)]
         unsound = self._unsound_among(site, known, columns)
         if site.grid.dynamic and 1 < len(lined := known[~lineless[known]]) < len(known):
             # The test of a transient starts anew after each sample without a setpoint.
@@ -256,6 +275,9 @@ class _IslandScreen:
         """The usual step between these times counts as a round."""
         step_s, columns = self._step_s([self._seconds[times]]), [one[times] for one in columns]
         rounds = _rounds(self._seconds[times], step_s)
+        if not site.grid.dynamic and 1000 * step_s > 1.5 * self._scenario.round_ms:
+            quick = self._site(site.index, self._scenario.round_ms / 1000, settled=False)
+            columns[2] = _followed(quick.make, *columns[:3])
         unsound = _unsound(self._site(site.index, step_s, settled=False), rounds, columns)
         if step_s > _settling_s(site):
             # That test smooths over samples, however far apart. It says whether, and this one when.
@@ -268,14 +290,13 @@ class _IslandScreen:
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[Signal, int, int, int, bool]]:
         """A line's current, both ends, the time, and whether the readings miss Ohm's law."""
-        island = self._island
-        for site, bus in zip(self._sites, island.node_buses, strict=True):
-            near, mine = site.index, site.make.accuracy
-            ends = [f"{island.name}/{line.to}" for line in lines_at(island, bus)]
-            for place, (line, to) in enumerate(zip(site.grid.feeders[near], ends, strict=True)):
-                currents = self._values(signal := Signal(site.name, "current", to))
+        for site in self._sites:
+            near, mine, signals = site.index, site.make.accuracy, self._line_signals(site)
+            lines = zip(site.grid.feeders[near], signals, strict=True)
+            for place, (line, signal) in enumerate(lines):
+                currents = self._values(signal)
                 slack = self._inductive_drops(site, place, voltages[near], currents)
-                for far in line.ends if ends.count(to) == 1 else ():
+                for far in line.ends if signals.count(signal) == 1 else ():
                     theirs, ohms = site.grid.make(far).accuracy, line.resistance
                     # Ripple takes the voltages off their means, and the current's drop as far.
                     ripple = 2.0 * (self._ripples(near)[0] + self._ripples(far)[0])
@@ -326,16 +347,33 @@ def _rounds(seconds: Array, step_s: float) -> list[int]:
     return list(np.rint((seconds - seconds[:1]) / step_s).astype(int).tolist())
 
 
+def _bridged(values: Array) -> Array:
+    """With straight lines across its gaps, or all 0 if it has no value."""
+    known = np.flatnonzero(np.isfinite(values))
+    if not len(known):
+        return np.zeros(len(values))
+    return np.asarray(np.interp(np.arange(len(values)), known, values[known]))
+
+
+def _followed(make: Make, voltage: Array, current: Array, setpoint: Array) -> Array:
+    """How far a converter that lags may have followed each setpoint, as near its readings as can be.
+
+    Between two rows a setpoint is unknown. Its moves on both sides show how far it may have swung.
+    """
+    moves = np.abs(np.diff(setpoint, prepend=setpoint[:1], append=setpoint[-1:]))
+    behind = make.lag * np.maximum(moves[:-1], moves[1:])
+    return np.asarray(np.clip(voltage + make.droop * current, setpoint - behind, setpoint + behind))
+
+
 def _unsound(site: Site, rounds: list[int], columns: list[Array]) -> Array:
     """Which samples fail the controller's own test. The columns are those of a `Sample`."""
-    sensors, lines = Sensors(site), [0.0] * len(site.grid.feeders[site.index])
-    accuracy = site.make.accuracy
+    sensors, accuracy = Sensors(site), site.make.accuracy
     unsound = _stuck(columns[0], accuracy.voltage_noise, accuracy.voltage_rounding)
     unsound |= _stuck(columns[1], accuracy.current_noise, site.current_rounding)
     samples = zip(*(column.tolist() for column in columns), strict=True)
-    for at, (volts, share, told, low, high, *ripples) in enumerate(samples):
+    for at, (volts, share, told, low, high, swing, rise, *lines) in enumerate(samples):
         round = max(rounds[at], sensors.round + 1)
-        sensors.sense(Sample(round, volts, share, told, told, lines, low, high, *ripples))
+        sensors.sense(Sample(round, volts, share, told, told, lines, low, high, swing, rise))
         unsound[at] |= not sensors.sound
     return unsound
 
