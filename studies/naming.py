@@ -31,10 +31,11 @@ class Lie(NamedTuple):
     targets: tuple[tuple[float, int], ...]
 
 
+VOLTAGES = (0.002, 0.004, 0.006, 0.008, 0.01, 0.02, 0.05)
 LIES = (
-    Lie("spoof share", (0.001, 0.01, 0.03, 0.1, 0.5), 0.03, ((0.5, 10), (0.99, 25))),
-    Lie("spoof voltage", (0.0005, 0.002, 0.01, 0.05), 0.01, ((0.5, 10), (0.99, 25))),
-    Lie("signed voltage", (0.002, 0.004, 0.006, 0.008, 0.01, 0.02, 0.05), 0.01, ((0.95, 50),)),
+    Lie("spoof voltage", VOLTAGES, 0.01, ((0.95, 50),)),
+    Lie("spoof share", (0.03, 0.1, 0.5), math.inf, ()),
+    Lie("signed voltage", VOLTAGES, 0.01, ((0.95, 50),)),
     Lie("signed share", (0.03, 0.1, 0.5), math.inf, ()),
 )
 
@@ -69,14 +70,14 @@ def scenario_for(lie: str, size: float, count: int, seed: int) -> Scenario:
 
 
 def _nameable(scenario: Scenario, lie: str) -> list[str]:
-    """A voltage that is false in signed readings alone needs enough healthy lines at its bus."""
+    """A false voltage needs enough healthy lines at its bus."""
     (island,), liars = scenario.islands, scenario.events[0].nodes
     grid = commission.sites(scenario, island)[0].grid
     places = {island.nodes.index(liar) for liar in liars}
     return [
         island.nodes[place]
         for place in sorted(places)
-        if lie != "signed voltage" or refuted(grid, place, set(grid.wired[place]) - places)
+        if not lie.endswith("voltage") or refuted(grid, place, set(grid.wired[place]) - places)
     ]
 
 

@@ -356,7 +356,7 @@ def _bridged(values: Array) -> Array:
 
 
 def _followed(make: Make, voltage: Array, current: Array, setpoint: Array) -> Array:
-    """How far a converter that lags may have followed each setpoint, as near its readings as can be.
+    """Of the references that a converter which lags may have, the nearest to each row's readings.
 
     Between two rows a setpoint is unknown. Its moves on both sides show how far it may have swung.
     """

@@ -35,7 +35,9 @@ def search(trials: int, siege: Siege) -> list[AttackPlan]:
 
     def run(batch: Sequence[Scenario]) -> Iterator[Trial]:
         for scenario in batch:
-            if scenario.events[-1].traits.drives:  # no lie, and so studied apart
+            if scenario.events[
+                -1
+            ].traits.moves_converter:  # no link stops that: it is studied apart
                 yield peaceful
             else:
                 hit = harm.sketch(scenario)
