@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from gridsieve.tools.charts import Figure
     from gridsieve.tools.compare import Comparison
 
-__all__ = ["Run", "build", "compare", "load", "open_run", "run", "save"]
+__all__ = ["Run", "build", "compare", "load", "open_run", "replay", "run", "save"]
 
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
@@ -214,6 +214,41 @@ def run(
         result.report(workers=workers)
     if engine == "live" and isinstance(progress, Findings):
         _tell_last_breaks(progress, result.verdict, verdicts.announced)
+    return result
+
+
+def replay(
+    live: str | Path | Run,
+    out: str | Path | None = None,
+    *,
+    island: str | None = None,
+    policy: str | type | None = None,
+    programs: Sequence[Sequence[str]] = (),
+    trust_code: bool = False,
+    workers: int | None = None,
+    report: bool | None = None,
+) -> Run:
+    """Compute a live run again from its tape, into the new folder ``out``, and judge that.
+
+    ``policy`` and the commands in ``programs`` take the place of the run's own.
+    ``trust_code`` allows it to run the code that the folder holds or names.
+    """
+    from gridsieve.runner import replaying
+
+    folder = temporary.folder(out)
+    replaying.replay(
+        live._here if isinstance(live, Run) else Path(live).expanduser(),
+        folder,
+        island=island,
+        policy=policy,
+        programs=programs,
+        trust_code=trust_code,
+        workers=workers,
+    )
+    result = open_run(folder, workers=workers)
+    result.save()
+    if out is not None if report is None else report:
+        result.report(workers=workers)
     return result
 
 

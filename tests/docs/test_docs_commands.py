@@ -29,7 +29,7 @@ FOLLOWED = [
     "study",
     "sweeps",
 ]
-FOLLOWED_LIVE = [pytest.param("tutorial", marks=pytest.mark.serial)]
+FOLLOWED_LIVE = [pytest.param(name, marks=pytest.mark.serial) for name in ("tutorial", "replay")]
 
 
 def blocks(page: Path) -> list[tuple[str, str]]:
@@ -49,6 +49,9 @@ def test_following_the_page(name, shell):
     for kind, block in found:
         for line in lines(block) if kind == "sh" else []:
             program, *words = shlex.split(re.sub(r"--seeds \d+", "--seeds 2", line), comments=True)
+            if program == "cc":
+                subprocess.run([program, *words], cwd=shell.folder, check=True)
+                continue
             assert program == "gridsieve", line
             status = line.partition("# exits ")[2][:1]
             printed = shell(*words, expect=int(status or 0)).stdout

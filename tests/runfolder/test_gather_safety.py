@@ -183,7 +183,7 @@ def test_hosts_that_share_a_folder_gather_it_in_turn(shell, monkeypatch):
     other.enter_context(folders.running(own))
     monkeypatch.setattr(commands, "collect", lambda *_: [])
     monkeypatch.setattr(terminal, "note", lambda text: "waiting" in text and other.close())
-    monkeypatch.setattr(runs, "_judge", lambda *_: held.append(folders.is_running(own)) or DONE)
+    monkeypatch.setattr(runs, "judged", lambda *_: held.append(folders.is_running(own)) or DONE)
     with other:
         done = CliRunner().invoke(runs.gather, [str(own), "--hosts", "127.0.0.1,127.0.0.2"])
     assert (done.exit_code, held) == (0, [True])

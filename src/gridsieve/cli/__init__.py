@@ -8,7 +8,17 @@ import sys
 import click
 
 from gridsieve import __version__
-from gridsieve.cli import junit, operator, records, runs, scenarios, searches, sweeps, terminal
+from gridsieve.cli import (
+    junit,
+    operator,
+    records,
+    replays,
+    runs,
+    scenarios,
+    searches,
+    sweeps,
+    terminal,
+)
 from gridsieve.system import processes
 
 
@@ -43,6 +53,7 @@ for command in (
     operator.inject,
     operator.stop,
     runs.gather,
+    replays.replay,
     records.explain,
     records.report,
     records.export,

@@ -168,7 +168,7 @@ def run(
     if stop is None and machines is not None and machines.is_guest and not verdicts.stood_in:
         words = f"Host {machines.here} has done its part. Host 0 or its stand-in gives the verdict."
         return Answer({"host_index": machines.here, "exit_code": 0}, words)
-    answer = _judge(out, workers, report, verdicts.on(out), early.shown)
+    answer = judged(out, workers, report, verdicts.on(out), early.shown)
     if fed is not None:
         fed.end(cast("Verdict", answer.data))
     if page is not None:
@@ -234,7 +234,7 @@ def gather(
             raise _with_advice(error, folder) from None
         if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run
             lock.close()
-        answer = _judge(folder, workers, report, verdicts.on(folder), early.shown)
+        answer = judged(folder, workers, report, verdicts.on(folder), early.shown)
     wanted = islands or (info.absent if tables and not verdicts.sealed else ())
     if unmade := {*wanted}.intersection(info.absent):
         words = f"the long tables of {counted(len(unmade), 'island')} could not be made"
@@ -291,7 +291,7 @@ def _serve(out: Path, engine: str, port: int, host_options: dict[str, Any]) -> "
     return page
 
 
-def _judge(
+def judged(
     folder: Path,
     workers: int | None,
     report: bool,

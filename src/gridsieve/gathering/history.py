@@ -92,6 +92,7 @@ class History:
         self.files: dict[str, bytes] = {}
         self.run = found.run
         self.keys = PublicKeys()
+        self.key_seed = b""
         self.incarnations: dict[tuple[int, int], Incarnation] = {}  # by host and first round
         self.late: dict[tuple[int, int], Incarnation] = {}  # starts after a stop, which add no row
         self.agenda = Agenda([])  # until ``as_run``
@@ -206,6 +207,7 @@ class History:
         own.observations += [seen for seen in segment.observations if seen.round < cut]
         own.voided += [o for o in segment.observations if isinstance(o, Broken) and o.round >= cut]
         own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
+        self.key_seed = self.key_seed or segment.key_seed
         if segment.start is not None:
             self.start = self.start or segment.start
             self.files = self.files or segment.start.files

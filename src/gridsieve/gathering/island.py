@@ -13,7 +13,7 @@ import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridsieve.gathering import copies, unlisted
+from gridsieve.gathering import copies, taping, unlisted
 from gridsieve.gathering.checkpoints import Life, Reading
 from gridsieve.gathering.copies import Copy, Disk
 from gridsieve.gathering.course import Course, long_spikes
@@ -219,6 +219,8 @@ def record(
         passes = [RecordPass(number, course, out) for number in share]
         for _ in feed(passes, entries.by_round(course.segments(share[0])), NEVER):
             pass
+        if out is not None:
+            taping.write(out, course, share, entries)
         return [(one.close(disks), one.records) for one in passes]
 
     count = worth(entries, workers)

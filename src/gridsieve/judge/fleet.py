@@ -282,6 +282,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         islands=islands,
         islands_not_run=not_run,
     )
+    if run.replay is not None:
+        verdict.replay, verdict.notes = run.replay, [*run.replay.notes(), *notes]
     if scenario.expect:
         unrun = {number for number, _ in idle}.union(*(one.unrun for one in outcomes))
         rows = [one.unrun_row for one in outcomes if one.unrun_row is not None]

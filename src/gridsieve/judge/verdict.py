@@ -5,6 +5,8 @@ from typing import Annotated, Final, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
+from gridsieve.records.info import Replay
+
 FORMAT: Final = 2
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
 THINNED_WORDS: Final = "these rounds were thinned for the budget of disk"  # of a `Departure`
@@ -341,6 +343,7 @@ class Verdict(Struct, kw_only=True):
     errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
     damage: list[str] = []  # the files that are missing, unreadable or not as the run wrote them
     measured_faults: list[str] = []  # in words; faults.parquet has the rows
+    replay: Replay | UnsetType = UNSET  # only of a replay
     gate: GateResult | UnsetType = UNSET  # only if the scenario has an `[expect]`
 
     @property

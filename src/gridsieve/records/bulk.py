@@ -28,6 +28,7 @@ _STEPS = {"late_ms": rounding.LATE_STEP_MS}
 
 _Columns = dict[str, NDArray[Any]]
 _Pieces = Sequence[tuple[int, bytes]]  # island and records, in the order of the islands
+_Tapes = list[tuple[int, int, bytes]]
 
 
 class _Records(msgspec.Struct, array_like=True):
@@ -56,6 +57,7 @@ class _Bulk(msgspec.Struct, array_like=True):
     checkpoints: list[tuple[int, int, bytes]] = []
     scores: _Records = msgspec.field(default_factory=_Records)
     score_names: list[str] = []
+    tapes: bytes = b""
 
 
 def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
@@ -85,6 +87,7 @@ def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
         segment.checkpoints,
         _pack(scores, layouts.SCORE, (), dict),
         score_names,
+        packing.squeeze(msgspec.msgpack.encode(segment.tapes)) if segment.tapes else b"",
     )
     return msgspec.msgpack.encode(bulk)
 
@@ -93,6 +96,7 @@ def decode(data: memoryview, islands: Container[int], segment: Segment) -> dict[
     """Fill the segment with these islands' part. Returns the ``plant_sizes`` that it was given."""
     bulk = _bounded(data)
     parcels = _parcels(bulk, islands, segment)
+    segment.tapes = [own for own in _tapes(bulk) if own[0] in islands]
     left = {island: one.rows for island, one in parcels.items() if one.rows is not None}
     for island, node, first, size in _spans(bulk, islands).T.tolist():
         if node == PLANT:
@@ -115,8 +119,16 @@ def parcels(
     return _parcels(bulk if rows else _bare(bulk, bulk.tabled), islands, segment)
 
 
+def tapes(data: memoryview) -> _Tapes:
+    return _tapes(msgspec.msgpack.decode(data, type=_Bulk))
+
+
+def _tapes(bulk: _Bulk) -> _Tapes:
+    return msgspec.msgpack.decode(packing.expand(bulk.tapes), type=_Tapes) if bulk.tapes else []
+
+
 def without_rows(tabled: int, data: memoryview) -> bytes:
-    """Claims, traces, scores and checkpoints go too."""
+    """Claims, traces, scores and checkpoints go too. The tape stays."""
     return msgspec.msgpack.encode(_bare(msgspec.msgpack.decode(data, type=_Bulk), tabled))
 
 
@@ -132,7 +144,7 @@ def _bounded(data: memoryview) -> _Bulk:
 
 
 def _bare(bulk: _Bulk, tabled: int) -> _Bulk:
-    return _Bulk(bulk.thinned, bulk.rest, _Records(), _Records(), b"", tabled)
+    return _Bulk(bulk.thinned, bulk.rest, _Records(), _Records(), b"", tabled, tapes=bulk.tapes)
 
 
 def changed(change: Callable[[Segment], None], data: memoryview) -> bytes:

@@ -80,6 +80,40 @@ class HostRecord(msgspec.Struct):
     ran_until: int | None = None  # if it missed the order to stop; its stores may be as of then
 
 
+class Difference(msgspec.Struct):
+    """A row of a replay that is not as the live run had it."""
+
+    round: int
+    node: str  # or the bus
+    table: str
+    column: str | None  # None if only one of the two has the row
+    live: str
+    replayed: str
+
+
+class Replay(msgspec.Struct):
+    of: str  # the live run's name in its ``run.json``
+    identical: bool
+    first_difference: Difference | None
+    lost_rounds: list[tuple[str, int, int]]  # that no tape has: island, first round and end
+    changed: list[str] = []  # what was not the live run's: code, or the keys
+
+    def notes(self) -> list[str]:
+        code = f", with {' and '.join(self.changed)}" if self.changed else ""
+        lines = [f"This is a replay of a live run{code}. Its faults and times are that run's."]
+        if (first := self.first_difference) is None:
+            lines.append("Every row is identical.")
+        else:
+            where = f"{first.table}.{first.column}" if first.column else first.table
+            lines.append(
+                f"The first difference is in round {first.round}, at {first.node}: in {where}, "
+                f"the live run has {first.live}, and the replay has {first.replayed}."
+            )
+        if lost := [f"{name} from {a} until {b}" for name, a, b in self.lost_rounds]:
+            lines.append(f"No tape has these rounds: {', '.join(lost)}.")
+        return lines
+
+
 class RunInfo(msgspec.Struct, kw_only=True):
     """With its defaults, it describes a run that has not been gathered."""
 
@@ -119,6 +153,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     contested: bool = False  # another host may have given a verdict, on records that these lack
     outvoted: bool = False  # and that one may be `held` or `broken`, so this one is neither
     hosts: list[HostRecord] = []
+    replay: Replay | None = None  # then all that was measured above is the live run's
 
     def cell_of(self, host: int) -> Cell:
         own = next((cell for cell in self.cells if host in cell.hosts), None)

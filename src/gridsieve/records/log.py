@@ -250,7 +250,7 @@ def encode(run: str, segment: Segment, plant_sizes: Mapping[int, int] = {}) -> b
     The values of the islands in ``plant_sizes`` are rounded: see rounding.py.
     """
     bare = msgspec.structs.replace(
-        segment, rows=[], notes=[], stores=[], snapshots=[], thinned=[], tabled=0
+        segment, rows=[], notes=[], tapes=[], stores=[], snapshots=[], thinned=[], tabled=0
     )
     bare.checkpoints = [(island, rounds, b"") for island, rounds, _ in segment.checkpoints]
     outline = packing.squeeze(msgspec.msgpack.encode(bare))
@@ -317,6 +317,12 @@ def parcels(
     if found.legacy:
         packed = memoryview(bulk.encode(decode(frame, islands), {}))
     return segment, bulk.parcels(packed, islands, segment, rows)
+
+
+def tapes(frame: bytes) -> list[tuple[int, int, bytes]]:
+    """The segment's, without unpacking anything else."""
+    found = _head(frame)
+    return [] if found.legacy else bulk.tapes(memoryview(frame)[_START + found.outline_bytes :])
 
 
 def files(folder: Path, host: int | None = None, but: Collection[str] = ()) -> list[Path]:

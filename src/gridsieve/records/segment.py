@@ -106,6 +106,7 @@ class Start(Struct, kw_only=True):
     slowdown: float = 1.0  # of the slowest cell
     cells: list[Cell] = []  # older releases have none
     started_unix: float | None = None
+    is_taped: bool = False  # a live run's is, but not in older releases
     event_disks: int = 1  # so many hosts have synced an injected event before any obeys it
 
     def peers(self, host: int) -> set[int]:
@@ -130,6 +131,7 @@ class Segment(Struct, omit_defaults=True):
     rounds: int = 0  # how far the run had got on this host: no row below this is still to come
     rows: list[Rows] = []
     notes: list[tuple[int, bytes]] = []  # island, and whole lines of one writer's ``Notes``
+    tapes: list[tuple[int, int, bytes]] = []  # island, controller's index or PLANT, and operations
     stores: list[tuple[int, int, bytes]] = []  # island, controller's index and image
     snapshots: list[tuple[int, bytes]] = []  # island, and the newest of the user's own plant
     snapshot_rounds: dict[int, int] = {}  # by island, unless its plant has stopped giving them
@@ -148,6 +150,7 @@ class Segment(Struct, omit_defaults=True):
     failed_round: int | None = None  # the first that they may have affected, if that is known
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
+    key_seed: bytes = b""  # only with that, when it can forge nothing: a replay needs the same keys
     stopped: bool = False  # and if that was because the whole run was ordered to end there
     stop_round: int = 0  # in which that order was given, by the wall clock
     stop_end: int = 0  # of this host's cell, as far as it knows that to have been confirmed

@@ -41,7 +41,7 @@ _HEADER: Final = Struct("<4sHHIHHQq")  # magic, format, length, page, part, part
 _BODY: Final = _CHECKSUM.size + _HEADER.size
 _ROOM: Final = PAGE - _BODY
 _SETPOINT: Final = Struct("<dI")  # the setpoint, and how many notices the store held with it
-_SLOTS: Final = 2
+SLOTS: Final = 2
 _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no metadata to write
 _SPARE: Final = 256  # pages kept ready for a write, by moving retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
@@ -68,7 +68,7 @@ Placed = dict[bytes, list[StoredPage]]  # notices, each with its pages
 
 def _encoded(page: int, part: int, parts: int, sequence: int, round: int, payload: bytes) -> bytes:
     length = len(payload)
-    version = FORMAT if page < _SLOTS and length > _SETPOINT.size else 1
+    version = FORMAT if page < SLOTS and length > _SETPOINT.size else 1
     body = _HEADER.pack(_MAGIC, version, length, page, part, parts, sequence, round) + payload
     return _CHECKSUM.pack(crc32(body)) + body
 
@@ -102,7 +102,7 @@ def records(image: bytes) -> Iterator[StoredPage]:
         if not 1 <= version <= FORMAT:
             raise InputError(f"the store has format {version}; this version reads up to {FORMAT}")
         record = StoredPage._make([*fields, body[_HEADER.size :]])
-        fits = length <= _ROOM and (page >= _SLOTS or length >= _SETPOINT.size)
+        fits = length <= _ROOM and (page >= SLOTS or length >= _SETPOINT.size)
         if fits and record.page == page and len(record.payload) == length:
             yield record
 
@@ -120,6 +120,11 @@ def label(run: str, node: str) -> int:
 
 def labels(image: bytes) -> set[int]:
     return {record.sequence >> _COUNTER_BITS for record in records(image)}
+
+
+def count(sequence: int) -> int:
+    """Of the writes to a store, up to that one."""
+    return sequence % (1 << _COUNTER_BITS)
 
 
 def date(round: int, sequence: int) -> int:
@@ -143,7 +148,7 @@ class _Survey:
 
     def __init__(self, image: bytes) -> None:
         found = {record.page: record for record in records(image)}
-        slots = [found[page] for page in range(_SLOTS) if page in found]
+        slots = [found[page] for page in range(SLOTS) if page in found]
         notices = [parts for first in found.values() if (parts := _notice(first, found))]
         notices.sort(key=lambda parts: parts[0].sequence)
         kept = {record.page: record for parts in [slots, *notices] for record in parts}
@@ -151,9 +156,9 @@ class _Survey:
 
         self.newest = max(slots, key=_recency, default=None)
         self.sequence = max((record.sequence for record in found.values()), default=0)
-        self.end = max([_SLOTS, *(parts[-1].page + 1 for parts in working)])
+        self.end = max([SLOTS, *(parts[-1].page + 1 for parts in working)])
         self.archive_end = max(WORKING_PAGES, max(kept, default=0) + 1)
-        self.free = [page for page in range(_SLOTS, self.end) if page not in kept]
+        self.free = [page for page in range(SLOTS, self.end) if page not in kept]
         self.held = {_joined(parts): parts for parts in working}
         self.archived = {_joined(parts) for parts in notices if parts[0].page >= WORKING_PAGES}
         last_slot = self.newest.sequence if self.newest else 0
@@ -190,7 +195,7 @@ def _joined(parts: list[StoredPage]) -> bytes:
 
 def _notice(first: StoredPage, found: dict[int, StoredPage]) -> list[StoredPage]:
     """The pages of the notice that starts with this record, if one does and it is whole."""
-    if first.page < _SLOTS or first.part != 0:
+    if first.page < SLOTS or first.part != 0:
         return []
     parts = []
     for part in range(first.parts):

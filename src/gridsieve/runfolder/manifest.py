@@ -205,7 +205,8 @@ def _records(folder: Path) -> Iterator[str]:
     """The files that a verdict rests on. Those that are made from it are left out."""
     tables = (file for name in TABLES for file in table_files(folder / f"{name}.parquet"))
     documents = (*scenario_files(folder), folder / "run.json", folder / "keys.json")
-    for path in (*documents, *tables, *sorted(folder.glob("state/*/*/store"))):
+    others = sorted([*folder.glob("state/*/*/store"), *folder.glob(f"{names.TAPE}/[0-9]*.tape")])
+    for path in (*documents, *tables, *others):
         if path.exists():
             yield str(path.relative_to(folder))
 

@@ -22,7 +22,11 @@ TABLES = (
 )
 CODE = "code.zip"  # the copy of the user's files
 SCENARIO = ("scenario.toml", "profile-*.parquet", CODE)
-RECORDS = (*SCENARIO, "run.json", "keys.json", "state", *(f"{name}.parquet" for name in TABLES))
+TAPE = "tape"
+RECORDS = (
+    *(*SCENARIO, "run.json", "keys.json", "state", TAPE),
+    *(f"{name}.parquet" for name in TABLES),
+)
 LOGS = LOG_NAMES
 TABLED = "tabled"
 PART = "part.json"

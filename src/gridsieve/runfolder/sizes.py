@@ -4,10 +4,13 @@ import math
 from collections.abc import Sequence
 
 from gridsieve.scenario.model import Island, Scenario
+from gridsieve.system.rounds import NEVER
 
 STORE_BYTES = 64 << 10  # for the whole run
 LOG_BYTES = 10
-_PEAK_BYTES = 16  # while the log turns into tables
+_TAPE_BYTES = 3
+_TAPE_SHARE = 0.05  # of a budget
+_PEAK_BYTES = 20  # while the log turns into tables
 _DYNAMICS_BYTES = 6  # more, for the extremes within each round
 _FAR_LINK_BYTES = 32  # for each link between two hosts, as both ends trace both directions
 _EXACT_FACTOR = 4  # for an island whose values are not rounded
@@ -17,6 +20,12 @@ def budget_bytes(scenario: Scenario, controllers: int) -> float:
     """The part of the run's budget that falls to so many of its controllers."""
     fleet = sum(island.size for island in scenario.islands)
     return (scenario.disk_budget_gb or math.inf) * 1e9 * max(controllers, 1) / fleet
+
+
+def taped_rounds(scenario: Scenario) -> int:
+    """A replay needs its tape from round 0 on, so a budget of disk can only cut the tape's end."""
+    rounds = _TAPE_SHARE * budget_bytes(scenario, 1) / _TAPE_BYTES
+    return int(min(rounds, NEVER))
 
 
 def peak_bytes(

@@ -81,16 +81,27 @@ def write(
     sent = [(*key, at["sent"], at.get("delivered")) for key, at in lies.items() if "sent" in at]
     rows: dict[str, Iterable[Row]] = {
         "lies": sorted(sent),
-        "events": event_rows(scenario, happened, lies),
         "links": (
             (f"{island.name}/{a}", f"{island.name}/{b}")
             for island in scenario.islands
             for a, b in island.links
         ),
-        "faults": map(msgspec.structs.astuple, in_order(faults)),
     }
     batches = {name: [batch(name, list(table))] for name, table in rows.items()}
     batches |= {"verdicts": verdicts} | ({"left_out": left_out} if left_out else {})
+    _write(out, batches)
+    write_measured(out, scenario, lies, happened, faults)
+
+
+def write_measured(
+    out: Path, scenario: Scenario, lies: Lies, happened: list[Hit], faults: list[Fault]
+) -> None:
+    events = batch("events", event_rows(scenario, happened, lies))
+    met = batch("faults", [msgspec.structs.astuple(fault) for fault in in_order(faults)])
+    _write(out, {"events": [events], "faults": [met]})
+
+
+def _write(out: Path, batches: dict[str, list[pa.RecordBatch]]) -> None:
     for name, parts in batches.items():
         path, schema = out / f"{name}.parquet", pa.schema(_SCHEMAS[name])
         with folders.naming(path), writer(path, schema, compression="zstd") as file:

@@ -240,7 +240,7 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
 DIES_JUDGING = """
 import os
 from gridsieve.cli import runs
-runs._judge = lambda *arguments: os._exit(9)
+runs.judged = lambda *arguments: os._exit(9)
 """
 
 

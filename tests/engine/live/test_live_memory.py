@@ -14,7 +14,7 @@ from gridsieve.records.segment import Rows, SegmentKey
 
 class Spool:
     def __init__(self, rounds):
-        self.take_notes = list
+        self.take_notes = self.take_tapes = list
         self.take_rows = lambda: [Rows(0, n, 0, os.urandom(rounds * ROW_SIZE)) for n in range(200)]
 
 held = HostLog(pathlib.Path(sys.argv[1]), 0)

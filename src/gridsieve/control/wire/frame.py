@@ -32,7 +32,8 @@ class Frame:
     Native code that is given ``buffer`` reads and writes the same memory.
     """
 
-    def __init__(self, room_bytes: i64 = LARGEST_BODY + TAG_BYTES) -> None:
+    def __init__(self, room_bytes: i64 = LARGEST_BODY + TAG_BYTES + WORD_BYTES) -> None:
+        """By default it has a word to spare, for an engine to append its own."""
         self.words = vec[float]([0.0] * (1 + (room_bytes + WORD_BYTES - 1) // WORD_BYTES))
         self.buffer = memoryview(self.words)
 

@@ -28,6 +28,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
+from gridsieve.records.segment import PLANT
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system import cgroups
 
@@ -53,10 +54,10 @@ class Configs:
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
-        self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
+        self.key_seed, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
         events = scenarios.event_numbers(part.scenario)
         self._kits = {
-            number: outfit.kits(self._islands[number], self._secret, events[number])
+            number: outfit.kits(self._islands[number], self.key_seed, events[number])
             for number in sorted(here)
         }
         self.cores = self._deal()
@@ -72,7 +73,7 @@ class Configs:
             if number in self._kits:
                 outfit.add_public_keys(found, island, self._kits[number][0].keys)
             elif self._part.host == 0:
-                outfit.add_public_keys(found, island, keying.keys(self._secret, island)[0])
+                outfit.add_public_keys(found, island, keying.keys(self.key_seed, island)[0])
         return found
 
     def checked_keys(self) -> list[bytes]:
@@ -113,7 +114,7 @@ class Configs:
     def _reinstate(self, number: int, event: Event) -> Iterator[tuple[int, bytes]]:
         """The signed orders for each of an island's workers here, sealed."""
         subjects = list(map(self._part.nodes[number].index, event.nodes))
-        sign = partial(keying.reinstatement, self._secret, self._part.scenario.islands[number])
+        sign = partial(keying.reinstatement, self.key_seed, self._part.scenario.islands[number])
         common = {subject: sign(subject, event.at, -1) for subject in subjects}
         for one in self._layout.controllers[number]:
             if one.host == self._part.host:
@@ -152,7 +153,11 @@ class Configs:
             delay_rounds=self.delays[one.worker],
             lines=self._lines(one),
             addresses=[self._address(other.host, other.worker) for other in neighbors],
+            far_ends=[
+                self._kits[one.island][at].neighbors.index(one.place) for at in kit.neighbors
+            ],
             areas=spool.add_node(one.worker, one.island, one.place),
+            tape=spool.add_tape(one.worker, one.island, one.place),
         )
 
     def _plant(self, plant: PlantProcess, spool: Spool) -> PlantConfig:
@@ -176,6 +181,7 @@ class Configs:
                 spool.add_plant(plant.worker, number, raw.plant_size(islands[number]))
                 for number in plant.islands
             ],
+            tapes=[spool.add_tape(plant.worker, number, PLANT) for number in plant.islands],
         )
 
     def _monitor(self) -> MonitorConfig:

@@ -33,10 +33,12 @@ from gridsieve.records.segment import (
 from gridsieve.records.superseded import superseded
 from gridsieve.runfolder.manifest import with_folders
 from gridsieve.system import folders
+from gridsieve.system.rounds import NEVER
 from gridsieve.system.workers import trim_memory
 
 SEGMENT_S = 0.25
 TRIM_SEGMENTS = 40
+TAPE_SLACK_ROUNDS = 100  # a round may rest on a later one of a host whose clock is ahead
 
 Stores = list[tuple[int, int, bytes]]
 
@@ -51,8 +53,11 @@ class Recorder:
         key: SegmentKey,
         start: Start | None,
         plant_sizes: Mapping[int, int] = {},
+        taped_rounds: int = NEVER,
     ) -> None:
+        self._rounds, self._tape_end = key.incarnation, taped_rounds + TAPE_SLACK_ROUNDS
         self.backed_up = 0
+        self.key_seed = b""
         self._plant_sizes = plant_sizes
         self._held = held
         self._nonce = nonce
@@ -110,6 +115,7 @@ class Recorder:
         self._next.rows += group.spool.take_rows()
         notes = group.spool.take_notes()
         self._next.notes += notes
+        self._next.tapes += group.spool.take_tapes()
         self._next.written = np.array(group.written(), DATES).tobytes()
         return notes
 
@@ -120,6 +126,9 @@ class Recorder:
             segment.snapshots = list(self._snapshots.items())
             segment.snapshot_rounds = self._snapshot_rounds.copy()
             segment.heard = list(self._heard.values())
+        if self._rounds >= self._tape_end:
+            segment.tapes = []
+        self._rounds = rounds
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]
         segment.rounds, segment.backed_up = rounds, self.backed_up
@@ -133,6 +142,7 @@ class Recorder:
         """The last segment repeats the start and the injected events, in case one is lost."""
         self._next.injected, self._next.numbered = self._injected, self._numbered
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
+        self._next.key_seed = self.key_seed
         return self.cut(rounds)
 
 

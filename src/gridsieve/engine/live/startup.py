@@ -33,6 +33,7 @@ from gridsieve.records.observations import Failed, LateStart, Turn
 from gridsieve.records.rounding import plant_sizes
 from gridsieve.records.segment import SegmentKey, Start
 from gridsieve.runfolder import manifest
+from gridsieve.runfolder.sizes import taped_rounds
 from gridsieve.system import cgroups
 from gridsieve.system.interrupts import Interrupts
 
@@ -115,7 +116,9 @@ class Startup:
         start.slowdown, start.started_unix = slowdown, terms.started_unix
         start.cells = [Cell(hosts, slowdown, part.waits) for hosts in part.layout.cells]
         key = SegmentKey(part.host, first, 0)
-        recorder = Recorder(held, terms.nonce, key, start, plant_sizes(part.scenario))
+        sizes, taped = plant_sizes(part.scenario), taped_rounds(part.scenario)
+        recorder = Recorder(held, terms.nonce, key, start, sizes, taped)
+        recorder.key_seed = configs.key_seed
         if first and part.waits:
             self._resume_lag(recorder, Pace(first, max(due, first) * part.period(), 1.0))
         recorder.add(*found)
@@ -167,7 +170,7 @@ class Startup:
 
     def _start_record(self, nonce: str) -> Start:
         start = Start(engine="live", mark=self._part.mark(nonce), hosts=self._part.hosts())
-        start.round_ms = self._part.scenario.round_ms
+        start.round_ms, start.is_taped = self._part.scenario.round_ms, True
         start.event_disks = self._dispatcher.book.needed
         start.files = dict(scenarios.attachments(self._part.scenario))
         start.files |= plugins.attachments(self._part.scenario)

@@ -13,6 +13,7 @@ from typing import final
 
 from gridsieve.records import store
 from gridsieve.records.files import File, MemoryFile, RealFile
+from gridsieve.records.tape import Found
 
 Call = tuple[str, int, int, bytes | None]  # as a ``DiskThread`` takes it
 
@@ -77,6 +78,15 @@ class Drive:
             store.label(run, node),
         )
 
+    def look(self) -> Found:
+        """At its last write. An error of the disk is left for ``mount`` to meet."""
+        with suppress(OSError):
+            slots = self.file.read()[: store.SLOTS * store.PAGE]
+            opened, (round, sequence) = store.Store(MemoryFile(slots)), store.last_write(slots)
+            synced = self._synced_sequence() >= sequence
+            return Found(round, store.count(sequence), synced, opened.found.setpoint, opened.memory)
+        return Found()
+
     def mount(self) -> store.Store:
         """Open the store for a controller that is starting."""
         opened = store.Store(self.file, self._label)
@@ -114,8 +124,7 @@ class Drive:
     def crash(self, disk: str, seed: int) -> None:
         """Leave the store as a ``crash`` event's ``disk`` says. Its controller must be dead."""
         if disk == "unsynced":
-            mark = int.from_bytes(self._synced.file.read(), "little")
-            self.file.replace(_drop_after(self.file.read(), mark))
+            self.file.replace(_drop_after(self.file.read(), self._synced_sequence()))
         elif disk == "old":
             self.file.replace(store.trim(self._early.file.read()))
         elif disk == "empty":
@@ -126,6 +135,9 @@ class Drive:
     def close(self) -> None:
         for outlet in (self._store, self._synced, self._early):
             outlet.file.close()
+
+    def _synced_sequence(self) -> int:
+        return int.from_bytes(self._synced.file.read(), "little")
 
     def _mark(self, opened: store.Store) -> None:
         self._synced.write(0, opened.sequence.to_bytes(8, "little"))

@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from mypy_extensions import i64
 
 from gridsieve._native.disk import DiskThread
 from gridsieve.engine.node.drive import Call, Drive
+from gridsieve.engine.node.taping import NodeTape
 from gridsieve.errors import SimulatorError
 from gridsieve.faults.weather import rounds_of
+from gridsieve.records import store, tape
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
@@ -28,7 +30,8 @@ class Writer:
     the run, where it would otherwise pass for a broken promise.
     """
 
-    def __init__(self, kit: Kit, drive: Drive) -> None:
+    def __init__(self, kit: Kit, drive: Drive, first: float = math.nan) -> None:
+        """A new node's ``first`` setpoint, if known, is committed before it is asked for."""
         self._drive = drive
         self._name = kit.name
         try:
@@ -45,6 +48,10 @@ class Writer:
         self._due = 0
         self.found = self._store.found
         self.memory = self._store.memory  # each write has this beside its setpoint
+        self._ahead = first
+        if not math.isnan(first):
+            self._written = self._write(0, first, [], [])
+            self._begin_sync()
 
     @property
     def ended_at(self) -> float:
@@ -79,6 +86,11 @@ class Writer:
             self._drive.end_sync(self._store)
         return self._written
 
+    def _is_made(self, setpoint: float, notices: list[bytes]) -> bool:
+        """Whether this write, if it is the first, was committed ahead."""
+        is_made, self._ahead = setpoint == self._ahead and not notices, math.nan
+        return is_made and not self._slow and not self._full
+
     def _failure(self, error: OSError) -> SimulatorError:
         path = f"{error.filename}: " if error.filename else ""
         return SimulatorError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
@@ -110,6 +122,46 @@ class Writer:
             raise self._failure(error) from None
 
 
+class ReplayWriter(Writer):
+    """Ends each write when the tape says that the disk did.
+
+    Changed code may look at the disk when the old code did not, and then gets simulated time.
+    ``on_write`` hears of each write beforehand: its round, and the store's count with it.
+    """
+
+    def __init__(
+        self, kit: Kit, drive: Drive, first: float, on_write: Callable[[int, int], object]
+    ) -> None:
+        if not math.isnan(first):
+            on_write(0, 1)
+        super().__init__(kit, drive, first)
+        self.polls: list[int] = []  # what the next looks found, as the tape has it
+        self.is_out = False  # whether the last write has yet to be confirmed
+        self._on_write = on_write
+        self._is_synced = True
+
+    def submit(
+        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
+    ) -> None:
+        if not self._is_made(setpoint, notices):
+            self._on_write(round, store.count(self._store.sequence) + 1)
+            super().submit(round, setpoint, notices, retired)
+            self.is_out, self._is_synced = self._written, not self._written
+
+    def poll(self, round: int, deadline: float = 0.0) -> bool | None:
+        if (self.polls and self.polls.pop(0) == tape.BUSY) or round < self._due:
+            return None
+        self.sync()
+        self.is_out = False
+        return self._written
+
+    def sync(self) -> None:
+        """The disk may have done so before a crash, and before the controller looked."""
+        if not self._is_synced:
+            self._is_synced = True
+            self._begin_sync()
+
+
 class CallTimer:
     """Hears of each call to a real disk. This one ignores them."""
 
@@ -132,12 +184,8 @@ class ThreadWriter(Writer):
     def __init__(
         self, kit: Kit, drive: Drive, thread: DiskThread, timer: CallTimer, first: float = math.nan
     ) -> None:
-        """A new node's ``first`` setpoint, if known, is committed before it is asked for."""
-        super().__init__(kit, drive)
-        self._ahead = first
-        if not math.isnan(first):
-            self._written = self._write(0, first, [], [])
-            self._begin_sync()
+        super().__init__(kit, drive, first)
+        self.tape = NodeTape.unused()
         self._calls: list[Call] = []
         drive.defer(self._calls)
         self._thread = thread
@@ -154,11 +202,9 @@ class ThreadWriter(Writer):
     def submit(
         self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
     ) -> None:
-        is_made, self._ahead = setpoint == self._ahead and not notices, math.nan
-        if is_made and not self._slow and not self._full:
-            return
-        super().submit(round, setpoint, notices, retired)
-        self._launched, self._delayed = False, True
+        if not self._is_made(setpoint, notices):
+            super().submit(round, setpoint, notices, retired)
+            self._launched, self._delayed = False, True
 
     def launch(self, round: int) -> None:
         if not self._launched:
@@ -167,6 +213,11 @@ class ThreadWriter(Writer):
 
     def poll(self, round: int, deadline: float = 0.0) -> bool | None:
         """It waits until the deadline, if any, and then takes only a sync that ended by then."""
+        synced = self._poll(round, deadline)
+        self.tape.poll(round, synced)
+        return synced
+
+    def _poll(self, round: int, deadline: float) -> bool | None:
         if self._delayed and self._launched and round >= self._due and not self._is_busy(deadline):
             self._start(round)
         if self._is_busy(0.0 if self._delayed else deadline):

@@ -17,6 +17,7 @@ from gridsieve.control.law import LAW
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.engine.virtual.supervisor import Supervisor
+from gridsieve.engine.virtual.world import BaseWorld
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log
@@ -41,6 +42,7 @@ def run(
     gathers: bool = True,
     build: Callable[..., Any] | None = None,
     tap: Callable[[int, str, str, bytes], object] | None = None,
+    worlds: Callable[..., BaseWorld] | None = None,
 ) -> None:
     """Fill ``out``, which holds the scenario, with the records of a run.
 
@@ -54,6 +56,7 @@ def run(
     """
     with plugins.fixed(scenario):
         job = _job(scenario, out, sync, build, tap)
+        job.worlds = worlds
         tally = _Tally(job, progress or Silent())
         count = min(workers or pools.cores(), len(job.parts))
         with folders.running(out), _deferred_signals(tally.stop):

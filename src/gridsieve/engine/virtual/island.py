@@ -11,7 +11,7 @@ from typing import Any, Protocol
 
 from gridsieve.control.wire import seal
 from gridsieve.engine.node import outfit
-from gridsieve.engine.virtual.world import World
+from gridsieve.engine.virtual.world import BaseWorld, World
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.follower import Follower
 from gridsieve.plugins import Copy
@@ -61,6 +61,21 @@ class Job:
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
     copy: Copy | None = None  # of the user's files
+    # A replay's, in place of ``_simulated``. No watchdog limits its code, and each island runs on.
+    worlds: Callable[..., BaseWorld] | None = None
+
+
+def secret_of(part: Scenario) -> bytes:
+    """A virtual run has no outsiders, and its keys follow from the seed as all else does."""
+    return f"virtual run with seed {part.seed}".encode()
+
+
+def _simulated(
+    job: Job, number: int, note: Callable[[bytes], object], watcher: Watcher, position: Any
+) -> BaseWorld:
+    part = job.parts[number]
+    kits = outfit.kits(part, secret_of(part), job.event_numbers[number])
+    return World(part, kits, Notes(note), watcher.isolated, job.build, job.tap, position)
 
 
 @contextmanager
@@ -84,26 +99,22 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         file.append(log.encode(job.run, Segment(key, start=start, end="interrupted")))
         return
     seal.share_verifications()
-    # A virtual run has no outsiders, and its keys follow from the seed as all else does.
-    kits = outfit.kits(
-        part, f"virtual run with seed {part.seed}".encode(), job.event_numbers[number]
-    )
-    outfit.add_public_keys(start.keys, kits[0].scenario.islands[0], kits[0].keys)
     notes: list[bytes] = []
-    world = World(part, kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
+    world = (job.worlds or _simulated)(job, number, notes.append, watcher, position)
+    outfit.add_public_keys(start.keys, part.islands[0], world.stations[0].kit.keys)
     segment, wait_s = Segment(key, start=start), _SEGMENT_S
     spent_s, cpu_s, sync_due = 0.0, _cpu_seconds(job), time.monotonic()
     block = block_rounds(part.islands[0])
     thins = part.disk_budget_gb and job.sync  # a folder that is thrown away has no budget
     judge = Follower(job.out, job.scenario, only=number) if thins else None
     while segment.end is None:
-        world.open_window(min(part.rounds - world.round, block - world.round % block))
+        world.open_window(min(world.end - world.round, block - world.round % block))
         try:
             if world.round == 0:
                 world.start()
                 cpu_s = _cpu_seconds(job)
             _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
-            if is_over := world.round == part.rounds or watcher.stopping():
+            if is_over := world.round == world.end or watcher.stopping():
                 world.end_plant()
                 world.check_programs(world.stations)
                 if job.copy:
@@ -111,7 +122,8 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         except (SimulatorError, GivenUp) as error:
             segment.failures, segment.failed_round = [str(error)], world.round
             is_over = True
-            watcher.stop()
+            if job.worlds is None:
+                watcher.stop()
         finally:
             world.leave_nodes()
         writing_at = time.monotonic()
@@ -124,7 +136,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         spent_s += max(cpu_s - before_s, 0.0)  # a process that dies with its parent leaves the sum
         segment.cpu_seconds = spent_s
         if is_over:
-            segment.end = "finished" if world.round == part.rounds else "interrupted"
+            segment.end = "finished" if world.round == world.end else "interrupted"
         file.append(log.encode(job.run, segment, plant_sizes(part, number)))
         notes.clear()
         wait_s = max(_SEGMENT_S, (time.monotonic() - writing_at) / _LOGGING_SHARE)
@@ -143,7 +155,7 @@ def _cpu_seconds(job: Job) -> float:
     return kernel.family_cpu_seconds(os.getpid()) if job.foreign else time.thread_time()
 
 
-def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> None:
+def _run_window(world: BaseWorld, number: int, watcher: Watcher, seconds: float) -> None:
     """Where a segment ends has no effect on the tables, so the wall clock may decide it."""
     stride = min(_STRIDE // len(world.stations), _MOST_STRIDE_ROUNDS)
     deadline = time.monotonic() + seconds

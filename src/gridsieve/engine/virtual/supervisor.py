@@ -50,6 +50,10 @@ class _Worker:
         self.pipe, self.process = self.child.pipe, self.child.process
 
 
+def _may_be_debugged(job: Job) -> bool:
+    return os.isatty(0) or job.worlds is not None
+
+
 def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # one for the whole group is the parent's
     pools.spare_pages()
@@ -74,7 +78,7 @@ def _run(job: Job, watcher: "_Reporter", number: int) -> None:
     if not job.foreign:
         run_island(job, number, watcher)
         return
-    if os.isatty(0):
+    if _may_be_debugged(job):
         sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
     plugins.enter(job.copy, part.seed, job.out)
     draws.begin_island(part.seed, part.islands[0].name)
@@ -126,7 +130,7 @@ class Supervisor:
         )
         self._busy: dict[Any, _Worker] = {}  # by pipe
         timeouts = [one.timeout_s for part in job.parts for one in part.programs]
-        self._spare_s = float("inf") if os.isatty(0) else max(timeouts, default=0.0)
+        self._spare_s = float("inf") if _may_be_debugged(job) else max(timeouts, default=0.0)
 
     def run(self) -> None:
         workers: list[_Worker] = []

@@ -10,7 +10,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Final, final
 
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import Frame
@@ -61,8 +61,68 @@ class Station:
         self._announce(round, self.kit.name, self.kit.scenario.islands[0].nodes[subject], reason)
 
 
+@mypyc_attr(allow_interpreted_subclasses=True)
+class BaseWorld:
+    """An island as ``run_island`` drives it: in simulated time, or by a live run's tape."""
+
+    def __init__(
+        self, scenario: Scenario, stations: list[Station], end: int, position: Any
+    ) -> None:
+        """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
+        self.round: i64 = 0  # the next to run
+        self.end: i64 = end
+        self.window_end: i64 = 0
+        self.stations = stations
+        self._position = position
+        self._has_custom_plant = scenario.islands[0].plant is not None
+
+    def start(self) -> None:
+        raise NotImplementedError
+
+    def open_window(self, rounds: i64) -> None:
+        """Drop the rows so far, and make room for those of the next rounds."""
+        raise NotImplementedError
+
+    def window(self, island: int) -> list[Rows]:
+        """The rows since ``open_window``: each controller's, and the plant's."""
+        raise NotImplementedError
+
+    def run_until(self, end: i64) -> None:
+        raise NotImplementedError
+
+    def end_plant(self) -> None:
+        raise NotImplementedError
+
+    def enter(self, round: i64, index: i64, starts: bool) -> None:
+        """From here on, this node is to blame."""
+        if self._position is not None:
+            position = 1 + round * NODES + index
+            self._position[0] = -position if starts else position
+
+    def enter_plant(self, round: i64, starts: bool) -> None:
+        if self._has_custom_plant:
+            self.enter(round, PLANT_INDEX, starts)
+
+    def leave_nodes(self) -> None:
+        """From here until the next round, no plug-in is to blame."""
+        if self._position is not None:
+            self._position[0] = 0
+
+    def check_programs(self, stations: list[Station]) -> None:
+        deadline = exit_deadline()
+        for station in stations:
+            if station.node is not None:
+                station.node.check_program(deadline)
+
+    def close(self) -> None:
+        """A node and its station refer to each other, so neither would be freed by itself."""
+        dismiss([pipes for one in self.stations if one.node for pipes in one.node.pipes()])
+        for station in self.stations:
+            station.end_node()
+
+
 @final
-class World:
+class World(BaseWorld):
     _plant: Plant  # from ``start`` on
 
     def __init__(
@@ -75,17 +135,13 @@ class World:
         tap: Callable[[int, str, str, bytes], object] | None,
         position: Any = None,
     ) -> None:
-        """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
-        self._position = position
-        self.round: i64 = 0  # the next to run
         ends = connect([kit.neighbors for kit in kits])
-        self.stations = [Station(kit, ends[kit.place], announce) for kit in kits]
+        stations = [Station(kit, ends[kit.place], announce) for kit in kits]
+        super().__init__(scenario, stations, scenario.rounds, position)
         self._spare = Frame()
         self._scenario = scenario
-        self._has_custom_plant = scenario.islands[0].plant is not None
         self._plant_rows: list[bytes] = []
         self._window: i64 = 0  # its first round
-        self.window_end: i64 = 0
         self._steps = timeline.steps(scenario)[::-1]
         self._notes = notes
         self._build = build
@@ -93,36 +149,16 @@ class World:
         self._own_code = position is build is tap is None
 
     def start(self) -> None:
-        if self._position is not None and self._has_custom_plant:
-            self._position[0] = -1 - PLANT_INDEX
+        self.enter_plant(0, True)
         self._plant = plants.plant(self._scenario, self._scenario.islands[0])
         for station in self.stations:
             self._start(station)
 
-    def check_programs(self, stations: list[Station]) -> None:
-        deadline = exit_deadline()
-        for station in stations:
-            if station.node is not None:
-                station.node.check_program(deadline)
-
     def end_plant(self) -> None:
-        if self._position is not None and self._has_custom_plant:
-            self._position[0] = -1 - self.round * NODES - PLANT_INDEX
+        self.enter_plant(self.round, True)
         self._plant.end()
 
-    def leave_nodes(self) -> None:
-        """From here until the next round, no plug-in is to blame."""
-        if self._position is not None:
-            self._position[0] = 0
-
-    def close(self) -> None:
-        """A node and its station refer to each other, so neither would be freed by itself."""
-        dismiss([pipes for one in self.stations if one.node for pipes in one.node.pipes()])
-        for station in self.stations:
-            station.end_node()
-
     def open_window(self, rounds: i64) -> None:
-        """Drop the rows so far, and make room for those of the next rounds."""
         self._plant_rows = []
         self._window = self.round
         self.window_end = self.round + rounds
@@ -130,7 +166,6 @@ class World:
             station.log.clear(self.round, rounds)
 
     def window(self, island: int) -> list[Rows]:
-        """The rows since ``open_window``: each controller's, and the plant's."""
         size = (self.round - self._window) * ROW_SIZE
         logs = [(station.kit.place, bytes(station.log.rows[:size])) for station in self.stations]
         logs.append((PLANT, b"".join(self._plant_rows)))
@@ -145,8 +180,7 @@ class World:
 
     def _run(self, round: i64) -> None:
         plant, stations = self._plant, self.stations
-        if self._position is not None and self._has_custom_plant:
-            self._position[0] = 1 + round * NODES + PLANT_INDEX
+        self.enter_plant(round, False)
         plant.step(round)
         self._plant_rows.append(plant_row(round, plant))
         count: i64 = len(stations)
@@ -157,8 +191,7 @@ class World:
             station = stations[index]
             node = station.node
             if node is not None and not station.paused:
-                if self._position is not None:
-                    self._position[0] = 1 + round * NODES + index
+                self.enter(round, index, False)
                 self._step(round, index, station, node)
                 plant.setpoints[index] = node.setpoint
                 node.finish(round, 0.0)
@@ -211,8 +244,7 @@ class World:
 
     def _start(self, station: Station) -> None:
         kit = station.kit
-        if self._position is not None:
-            self._position[0] = -1 - self.round * NODES - kit.place
+        self.enter(self.round, kit.place, True)
         incarnation = derive(kit.scenario.seed, kit.name, "incarnation", self.round)
         writer = Writer(kit, station.drive)
         station.node = Node(

@@ -44,6 +44,7 @@ from gridsieve.engine.live.processes.status import (
 from gridsieve.engine.live.processes.stopwatch import CostMeter, Stopwatch
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
+from gridsieve.engine.node.taping import NodeTape, PlantTape
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
 from gridsieve.records.observations import FullSocket
@@ -122,6 +123,7 @@ class ControllerLoop:
         self._land = port.land
         self.send: wires.Send = port.send
         self.departures: Departures | None = None  # if it has neighbors on other hosts
+        self.tape = NodeTape.unused()
         self._phase = phase
         self._survey_at: i64 = _FIRST_SURVEY + os.getpid() % _FIRST_SURVEY
         self._lines: i64 = lines
@@ -177,7 +179,7 @@ class ControllerLoop:
             waited = (clock.woke - began) / clock.period  # for a core, in rounds
             if not clock.waits:
                 self._lag.note(skipped + i64(waited))
-            node.set_stride(i64(1) if clock.waits else stride_for(float(skipped) + waited))
+            stride = i64(1) if clock.waits else stride_for(float(skipped) + waited)
             if skipped and (drops < 0 or self._dropped() != drops):  # under 0: not known
                 drops, until = self._dropped(), round + skipped + 1
                 self._observer.tell(FullSocket(round, until, self._name))
@@ -197,14 +199,16 @@ class ControllerLoop:
             is_timed = clock.waits or self.stopwatch.sleeper is not None
             if is_timed:
                 self.stopwatch.start()
+            self.tape.begin(round, i64(-1) if sample is None else sample.round, stride)
+            node.set_stride(stride)
+            node.begin(round, sample)
             if inbox is not None:
-                node.step(round, sample, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
+                self._hand_over(node, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
             else:
-                self._step_in_place(node, round, sample)
-            try:
-                self.send(node.datagrams, frames)
-            except OSError as error:
-                self._observer.unsent(round, error)
+                self._hand_over_in_place(node, round)
+            self.tape.flush()
+            node.end(round)
+            self._send(node, round, frames)
             period, now = clock.period, clock.now()
             if is_timed:
                 self.stopwatch.stop(now - woke, period)
@@ -217,6 +221,7 @@ class ControllerLoop:
             if self.departures is not None:
                 self.departures.note(round, node)
             node.finish(round, max(0.0, now - due) * 1000.0)
+            self.tape.end()
             lateness = float(skipped) + behind_s / period
             stays = clock.waits or round < clock.overloaded
             self._affinity.note(lateness, round < clock.roaming, stays)
@@ -249,9 +254,22 @@ class ControllerLoop:
             if not (has_ended and node.confirm(round, 0.0)):
                 sleep(_NAP * clock.period)
 
-    def _step_in_place(self, node: Node, round: i64, sample: Sample | None) -> None:
+    def _send(self, node: Node, round: i64, frames: list[memoryview]) -> None:
+        try:
+            self.send(self.tape.stamp(node.datagrams, node.frames, node.is_tampering()), frames)
+        except OSError as error:
+            self._observer.unsent(round, error)
+        self.tape.unstamp(node.frames)
+
+    def _hand_over(self, node: Node, inbox: list[bytes]) -> None:
+        frame = self._oversized
+        for datagram in inbox:
+            frame.load(datagram)
+            self.tape.hear(frame)
+            node.receive(frame)
+
+    def _hand_over_in_place(self, node: Node, round: i64) -> None:
         """What is read after the round is over waits, or a verdict could predate its lie."""
-        node.begin(round, sample)
         clock, frames = self._clock, self._landing
         over = float(round + 1) + self._phase
         over_at = clock.epoch + over * clock.period
@@ -261,10 +279,11 @@ class ControllerLoop:
                 self._taken = [self._landed(at).dump() for at in range(count)]
                 break
             for at in range(count):
-                node.receive(self._landed(at))
+                frame = self._landed(at)
+                self.tape.hear(frame)
+                node.receive(frame)
             if count < len(frames):
                 break
-        node.end(round)
 
     def _landed(self, at: i64) -> Frame:
         frame = self._landing[at]
@@ -294,7 +313,10 @@ class ControllerLoop:
 class Terminal:
     """A converter's end of its wires: a status page on this host, or a plant link to another."""
 
-    def __init__(self, plant: Plant, index: int, worker: int) -> None:
+    def __init__(
+        self, plant: Plant, index: int, worker: int, tape: PlantTape | None = None
+    ) -> None:
+        self.tape = tape or PlantTape(len(plant.setpoints))
         self.plant = plant
         self.index: i64 = index
         self.worker: i64 = worker  # -1: the controller is on another host
@@ -315,8 +337,10 @@ class Terminal:
             self._follow(setpoint, due, round)
 
     def _follow(self, setpoint: float, due: float, round: i64) -> None:
-        if float(round) < due + TIMELY_ROUNDS and not math.isnan(setpoint):
-            self.plant.setpoints[self.index] = setpoint
+        if float(round) < due + TIMELY_ROUNDS:
+            self.tape.follow(self.index, round - i64(due), math.isnan(setpoint))
+            if not math.isnan(setpoint):
+                self.plant.setpoints[self.index] = setpoint
 
 
 def _write_frames(words: vec[float], terminals: list[Terminal], round: i64) -> None:
@@ -351,6 +375,7 @@ class PlantLoop:
         self._phase = phase - PLANT_LEAD
         self._plants = plants
         self._terminals = terminals
+        self._tapes = [terminal.tape for terminal in terminals if terminal.index == 0]
         self._links = links
         self._local = local = [terminal for terminal in terminals if terminal.worker >= 0]
         self._commands = Mirror(pages.memory, [(one.worker * PAGE, COMMAND_SIZE) for one in local])
@@ -451,6 +476,8 @@ class PlantLoop:
             terminal.command(words[2 * at], words[2 * at + 1], round)
         for terminal in self._terminals:
             terminal.catch_up(round)
+        for tape in self._tapes:
+            tape.step()
 
     def _give_samples(self, round: i64) -> None:
         if self._links:

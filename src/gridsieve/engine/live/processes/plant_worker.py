@@ -30,9 +30,11 @@ from gridsieve.engine.live.processes.worker import (
     tell_read,
     wait_for,
 )
+from gridsieve.engine.node.taping import PlantTape
 from gridsieve.plant.grid import Plant
 from gridsieve.records import raw
 from gridsieve.records.segment import Rows
+from gridsieve.records.tape import SKIP, Order, PlantBoot, operation, record
 from gridsieve.scenario.model import Island, Scenario
 
 
@@ -72,6 +74,7 @@ class PlantConfig(NamedTuple):
     workers: list[int]  # by terminal number: its controller's worker number here, or -1
     links: list[tuple[LinkConfig, list[int]]]  # each with its terminals
     areas: list[Area]
+    tapes: list[Area]
 
     def run(self, birth: Birth, shared: Shared) -> None:
         go_first()
@@ -81,35 +84,47 @@ class PlantConfig(NamedTuple):
         observer = shared.observer(birth.worker)
         rings = [Ring(shared.spool, area) for area in self.areas]
 
-        def loop(plants: list[Plant], incarnation: int | None) -> PlantLoop:
-            outlets = [(plant, index) for plant in plants for index in range(len(plant.setpoints))]
+        tapes = {
+            number: self._tape(number, Ring(shared.spool, area))
+            for number, area in zip(self.parts, self.tapes, strict=True)
+        }
+
+        def loop(plants: dict[int, Plant], incarnation: int | None) -> PlantLoop:
+            workers = iter(self.workers)
             terminals = [
-                Terminal(*outlet, at) for outlet, at in zip(outlets, self.workers, strict=True)
+                Terminal(
+                    plant, index, next(workers), None if incarnation is None else tapes[number]
+                )
+                for number, plant in plants.items()
+                for index in range(len(plant.setpoints))
             ]
             links = [
                 (config.link(incarnation), [terminals[number] for number in numbers])
                 for config, numbers in self.links
             ]
+            own = list(plants.values())
             return PlantLoop(
-                clock, pages, birth.worker, port, observer, self.phase, plants, terminals, links
+                clock, pages, birth.worker, port, observer, self.phase, own, terminals, links
             )
 
         plants = {number: self._plant(number, clock, observer) for number in self.parts}
         if shared.warm_up:
-            stand_ins = [Plant(calm(part), part.islands[0]) for part in self.parts.values()]
+            stand_ins = {at: Plant(calm(part), part.islands[0]) for at, part in self.parts.items()}
             play_warm_up(
                 pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], no_orders)
             )
         clock.read()
-        self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
+        self._obey(plants, tapes, reader, Observer(len, shared.address), clock.orders, 0)
         for number, left_off in self.left_off.items():
             left_off.resume(plants[number], self.parts[number].islands[0])
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         wait_for(birth.gate)
         clock.read()
-        obey = partial(self._obey, plants, reader, observer)
-        real = loop(list(plants.values()), clock.first)
+        for tape in tapes.values():
+            tape.add(operation(SKIP, clock.first))
+        obey = partial(self._obey, plants, tapes, reader, observer)
+        real = loop(plants, clock.first)
         real.on_rig = any(part.rig for part in self.parts.values())
         if self.hold is not None:
             clock.plant = self.hold.number
@@ -127,6 +142,16 @@ class PlantConfig(NamedTuple):
             plant.end()
         pages.set(birth.worker, STAGE, ENDED)
 
+    def _tape(self, number: int, ring: Ring) -> PlantTape:
+        (island,), boot = self.parts[number].islands, PlantBoot()
+        if (left_off := self.left_off.get(number)) is not None:
+            last = left_off.rows[-1]
+            boot.last_row = last.first_round + len(last.data) // raw.plant_size(island) - 1
+            boot.snapshot = None if left_off.snapshot is None else left_off.snapshot_round
+        tape = PlantTape(island.size, (ring.data, ring.count))
+        tape.add(record(boot))
+        return tape
+
     def _plant(self, number: int, clock: SharedClock, observer: Observer) -> Plant:
         part = self.parts[number]
         (island,) = part.islands
@@ -141,6 +166,7 @@ class PlantConfig(NamedTuple):
     def _obey(
         self,
         plants: dict[int, Plant],
+        tapes: dict[int, PlantTape],
         reader: OrderReader,
         observer: Observer,
         size: int,
@@ -150,6 +176,7 @@ class PlantConfig(NamedTuple):
         for island, plant in plants.items():
             orders = [order for order in new if island in order.events]
             for order in orders:
-                for _, rank, event in order.events[island]:
+                for number, rank, event in order.events[island]:
+                    tapes[island].add(record(Order(number, str(rank), event)))
                     plant.apply(rank, event)
             tell_read(observer, self.parts[island].islands[0].name, orders, round)

@@ -108,6 +108,7 @@ class Spool:
         self._cells = [0] * writers
         self._rows: list[_Source] = []
         self._notes: list[_Source] = []
+        self._tapes: list[_Source] = []
         self._observations: list[_Source] = []
         self.observers = [self._add(self._observations, w, 0, 0, 0) for w in range(writers)]
 
@@ -119,12 +120,19 @@ class Spool:
     def add_plant(self, writer: int, island: int, row_bytes: int) -> Area:
         return self._add(self._rows, writer, island, PLANT, row_bytes)
 
+    def add_tape(self, writer: int, island: int, place: int) -> Area:
+        return self._add(self._tapes, writer, island, place, 0)
+
     def take_rows(self) -> list[Rows]:
         """Take the notes after these, so that no row comes without its round's notes."""
         return [rows for source, data in self._take(self._rows) for rows in _runs(source, data)]
 
     def take_notes(self) -> list[tuple[int, bytes]]:
         return [(source.island, data) for source, data in self._take(self._notes)]
+
+    def take_tapes(self) -> list[tuple[int, int, bytes]]:
+        """Take these after the rows and the notes, so that they have all that those rest on."""
+        return [(source.island, source.node, data) for source, data in self._take(self._tapes)]
 
     def take_observations(self) -> list[observations.Observation]:
         lines = b"".join([data for _, data in self._take(self._observations)])

@@ -1,0 +1,169 @@
+"""Run a replay, and make its folder.
+
+The virtual engine fills a hidden folder. That becomes the replay's only once it has the live run's
+faults too, since without them it would be judged wrongly.
+"""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from gridsieve.engine import virtual
+from gridsieve.engine.progress import Progress
+from gridsieve.engine.replay.comparison import first_difference
+from gridsieve.engine.replay.original import Original
+from gridsieve.engine.replay.playback import Playbacks
+from gridsieve.engine.replay.survey import Survey
+from gridsieve.gathering.gather import gather
+from gridsieve.judge import outside
+from gridsieve.judge.tables import records
+from gridsieve.records.faults import THINNED, Fault
+from gridsieve.records.info import Difference, Replay, RunInfo
+from gridsieve.runfolder import manifest, names, tables
+from gridsieve.runfolder.damage import Damage, raise_or_collect
+from gridsieve.scenario import event_numbers
+from gridsieve.scenario.model import Scenario
+from gridsieve.system import folders
+from gridsieve.system import workers as pools
+
+_HIDDEN = ".replaying"
+
+
+def replay(
+    original: Original,
+    surveys: list[Survey],
+    scenario: Scenario,
+    out: Path,
+    *,
+    changed: list[str],
+    workers: int | None = None,
+    progress: Progress | None = None,
+) -> None:
+    """Fill ``out``, which holds the ``scenario``. That has an island for each of the ``surveys``.
+
+    ``changed`` names the code that is not the live run's. Its failure is in the records.
+    """
+    hidden, worlds = out / _HIDDEN, Playbacks(original, surveys)
+    with folders.running(out):
+        hidden.mkdir()
+        try:
+            for path in manifest.scenario_files(out):
+                shutil.copy(path, hidden)
+            options: dict[str, Any] = {"workers": workers, "sync": False}
+            virtual.run(
+                scenario, hidden, progress=progress, gathers=False, worlds=worlds, **options
+            )
+            own = gather(hidden, scenario=scenario, **options)
+            info = _as_live(original, scenario, own)
+            info.replay = _compare(original, surveys, scenario, hidden, own, workers)
+            info.replay.changed = changed
+            _add_measured(original, surveys, scenario, hidden, info)
+            info.save(hidden, sync=False)
+            for path in hidden.iterdir():
+                if names.matches(path.name, names.RECORDS):
+                    path.replace(out / path.name)
+        finally:
+            shutil.rmtree(hidden)
+        if len(surveys) == len(original.scenario.islands):
+            outside.keep(outside.stored(original.folder), out)
+        manifest.write(out)
+
+
+def _as_live(original: Original, scenario: Scenario, own: RunInfo) -> RunInfo:
+    """What the live run's machines did to these islands, with how far the replay got."""
+    live, islands = original.info, {island.name for island in scenario.islands}
+    assert live.mark is not None and own.mark is not None
+
+    def is_here(node: str) -> bool:
+        return node.partition("/")[0] in islands
+
+    info = replace(
+        live,
+        run=own.run,
+        mark=own.mark,
+        rounds_run=own.rounds_run,
+        island_rounds=own.island_rounds,
+        cpu_seconds=own.cpu_seconds,
+        interrupted=own.interrupted,
+        asked_to_stop=live.asked_to_stop and own.rounds_run == live.rounds_run,
+        failures=own.failures,
+        failed_round=own.failed_round,
+        complete=True,
+        segments=[],
+        absent=[],
+        stores={},
+        thinned={},
+        unbegun=[one for one in live.unbegun if one[2] in islands],
+        hosts=[
+            replace(
+                one, nodes=[*filter(is_here, one.nodes)], islands=[*filter(is_here, one.islands)]
+            )
+            for one in live.hosts
+        ],
+        overruns={node: count for node, count in live.overruns.items() if is_here(node)},
+        late_samples={node: round for node, round in live.late_samples.items() if is_here(node)},
+        slow_code=[one for one in live.slow_code if is_here(one.node)],
+        full_sockets=[one for one in live.full_sockets if is_here(one.node)],
+        slow_starts=[one for one in live.slow_starts if is_here(one.node)],
+        hangs=[one for one in live.hangs if is_here(one.node)],
+    )
+    if live.unlisted_round is not None:  # its events are not what the scenario says, nor are ours
+        for failure in live.failures:
+            info.fail(live.unlisted_round, failure)
+    return info
+
+
+def _compare(
+    original: Original,
+    surveys: list[Survey],
+    scenario: Scenario,
+    folder: Path,
+    own: RunInfo,
+    workers: int | None,
+) -> Replay:
+    def compare(place: int) -> Difference | None:
+        survey, name = surveys[place], scenario.islands[place].name
+        end = own.island_rounds.get(name, own.rounds_run)
+        found = first_difference(original, survey.number, folder, scenario, place, end)
+        failed_alike = end < survey.end and original.info.failures
+        if found is None and end < original.rounds(survey.number) and not failed_alike:
+            failed = (one.partition(":")[0] for one in own.failures if one.startswith(f"{name}/"))
+            node = next(failed, scenario.islands[place].nodes[0])
+            return Difference(end, node, "rounds", None, "a row", "no row")
+        return found
+
+    found = [one for one in pools.each(compare, range(len(surveys)), workers) if one]
+    first = min(found, key=lambda one: one.round, default=None)
+    islands = zip(scenario.islands, surveys, strict=True)
+    lost = [(island.name, *span) for island, survey in islands for span in survey.lost]
+    return Replay(original.info.run, first is None, first, lost)
+
+
+def _add_measured(
+    original: Original, surveys: list[Survey], scenario: Scenario, folder: Path, info: RunInfo
+) -> None:
+    """When the events really hit, and the faults that nobody planned."""
+    ends = {one.name: info.island_rounds.get(one.name, info.rounds_run) for one in scenario.islands}
+    then, numbers = event_numbers(original.scenario), dict[int, int]()
+    for survey, now in zip(surveys, event_numbers(scenario), strict=True):
+        numbers |= zip(then[survey.number], now, strict=True)
+
+    def read(table: str, *columns: str) -> Iterator[tuple[Any, ...]]:
+        """The spans that begin in the replay's rounds."""
+        damage: list[Damage] = []
+        path, events = original.folder / f"{table}.parquet", original.scenario.events
+        for round, until, node, *rest in records(
+            path, ["round", "until", "node", *columns], damage, events
+        ):
+            if round < (end := ends.get(node.partition("/")[0], 0)):
+                yield round, None if until is None or until > end else until, node, *rest
+        raise_or_collect(original.folder, damage)
+
+    hits = [tables.Hit(numbers[at], node, *span) for *span, node, at in read("events", "event")]
+    faults = [Fault(*row) for row in read("faults", "peer", "kind", "detail")]
+    told = records(folder / "lies.parquet", ["event", "node", "to", "round"], [])
+    lies = {(event, liar, to): {"sent": round} for event, liar, to, round in told}
+    tables.write_measured(folder, scenario, lies, hits, [f for f in faults if f.kind != THINNED])

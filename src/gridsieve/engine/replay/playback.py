@@ -1,0 +1,125 @@
+"""One island of a replay. Nobody has a turn: each plays a round once all that it rests on is."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from gridsieve.engine.node import outfit
+from gridsieve.engine.replay.original import Attendance, Original
+from gridsieve.engine.replay.players import NodePlayer, PlantPlayer, Player
+from gridsieve.engine.replay.survey import KEPT_ROUNDS, Survey
+from gridsieve.engine.virtual.island import Job, Watcher, secret_of
+from gridsieve.engine.virtual.network import LinkEnds
+from gridsieve.engine.virtual.world import BaseWorld, Station
+from gridsieve.records.segment import Rows
+from gridsieve.scenario import event_numbers
+
+_PATIENCE_S = 30 * 86_400.0  # for a program's answer, which a debugger may hold up
+
+
+@dataclass
+class Playbacks:
+    """Makes the world of each island of a job, which are those of the ``surveys``."""
+
+    original: Original
+    surveys: list[Survey]
+
+    def __call__(
+        self,
+        job: Job,
+        number: int,
+        note: Callable[[bytes], object],
+        watcher: Watcher,
+        position: Any,
+    ) -> BaseWorld:
+        return Playback(self.original, self.surveys[number], job, number, note, watcher, position)
+
+
+class Playback(BaseWorld):
+    def __init__(
+        self,
+        original: Original,
+        survey: Survey,
+        job: Job,
+        number: int,
+        note: Callable[[bytes], object],
+        watcher: Watcher,
+        position: Any,
+    ) -> None:
+        self.survey, self.tape = survey, original.tape(survey.number)
+        self.attendance = Attendance(original, survey.number)
+        head, as_run = self.tape.head, job.parts[number]
+        self.part = replace(
+            as_run,
+            rounds=head.rounds,
+            open_ended=head.open_ended,
+            events=list(head.events.values()),
+            programs=[replace(one, timeout_s=_PATIENCE_S) for one in as_run.programs],
+        )
+        self.secret = head.key_seed or secret_of(as_run)
+        then = event_numbers(original.scenario)[survey.number]
+        self._numbers = dict(zip(then, job.event_numbers[number], strict=True))
+        kits = [
+            kit._replace(
+                event_numbers=[*map(self.renumbered, kit.event_numbers)],
+                repeats=[one._replace(number=self.renumbered(one.number)) for one in kit.repeats],
+            )
+            for kit in outfit.kits(self.part, self.secret, list(head.events))
+        ]
+        stations = [Station(kit, LinkEnds(), watcher.isolated) for kit in kits]
+        super().__init__(self.part, stations, survey.end, position)
+        self.plant = PlantPlayer(self)
+        self.nodes = [NodePlayer(self, station, note) for station in stations]
+        for node, kit in zip(self.nodes, kits, strict=True):
+            node.links = [
+                (self.nodes[at], kits[at].neighbors.index(kit.place)) for at in kit.neighbors
+            ]
+        self._players: list[Player] = [self.plant, *self.nodes]
+
+    def renumbered(self, event: int) -> int:
+        """The index in the replay's scenario, which may lack other islands' events."""
+        return self._numbers.get(event, event)
+
+    def start(self) -> None:
+        """The tape says when each one does."""
+
+    def end_plant(self) -> None:
+        if self.plant.has_begun:
+            self.enter_plant(self.round, True)
+            self.plant.plant.end()
+
+    def open_window(self, rounds: int) -> None:
+        self.window_end = self.round + rounds
+
+    def window(self, island: int) -> list[Rows]:
+        """Some may be of later rounds, on which those of the window rested."""
+        rows = [replace(piece, island=island) for one in self._players for piece in one.rows]
+        for player in self._players:
+            player.rows = []
+        return rows
+
+    def run_until(self, end: int) -> None:
+        for round in range(self.round, end):
+            for player in self._players:
+                while player.due <= round:
+                    _play(player)
+            self.attendance.forget_before(round)
+            for player in self._players:
+                if round - KEPT_ROUNDS not in self.survey.awaited.get(player.place, ()):
+                    player.forget(round - KEPT_ROUNDS)
+            self.round = round + 1
+
+
+def _play(player: Player) -> None:
+    """Its next item, after all that this rests on. Only a forged tape can have a circle."""
+    waiting = [player]
+    while waiting:
+        needed = next((one for one in waiting[-1].needs() if one not in waiting), None)
+        if needed is None:
+            waiting.pop().play()
+        else:
+            waiting.append(needed)

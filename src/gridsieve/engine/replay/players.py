@@ -1,0 +1,315 @@
+"""A controller and a plant that follow their streams of the tape.
+
+Each plays one item at a time, and says beforehand whose rounds that rests on. What it has given
+stays where the others can take it.
+"""
+
+from __future__ import annotations
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from gridsieve.commission import keying
+from gridsieve.control.sample import Sample
+from gridsieve.control.wire.frame import Frame
+from gridsieve.engine.live.processes.plant_worker import LeftOff
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import ReplayWriter
+from gridsieve.engine.virtual.world import Station
+from gridsieve.plant.grid import Plant
+from gridsieve.plugins.plants import CustomModel
+from gridsieve.records import rounding, store, tape
+from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
+from gridsieve.records.segment import PLANT, Rows
+from gridsieve.runfolder.tapes import Start
+from gridsieve.system.rounds import NEVER
+
+if TYPE_CHECKING:
+    from gridsieve.engine.replay.playback import Playback
+
+_PIECE_ROWS = 64
+Date = tuple[int, int]  # of a write: its round, and the store's count
+
+
+class Player(ABC):
+    def __init__(self, island: Playback, place: int) -> None:
+        self.place = place
+        self.rows: list[Rows] = []  # that have yet to be logged
+        self._island = island
+        self._items = island.tape.items(place)
+        self._following = next(self._items, None)
+        self._advance()
+
+    def _advance(self) -> None:
+        self._next, self._following = self._following, next(self._items, None)
+        self.due = NEVER  # it has played all of its rounds before this one
+        if self._next is not None:
+            start, item = self._next
+            is_round = isinstance(item, tape.Round | tape.PlantRound | tape.Boot)
+            self.due = max(start.first_round, getattr(item, "round", 0) if is_round else 0)
+
+    def needs(self) -> Iterator[Player]:
+        """Those that have yet to play a round on which its next item rests."""
+        if self._next is not None:
+            yield from (one for one, round in self._reads(self._next[1]) if one.due <= round)
+
+    def play(self) -> None:
+        assert self._next is not None
+        self._play(*self._next)
+        self._advance()
+
+    def _late_ms(self, start: Start, round: int) -> float | None:
+        """None if it is to have no row: a kill or the end of a log came before the live run's."""
+        if round >= self._island.end:
+            return None
+        late_ms = self._island.attendance.late_ms(round, self.place)
+        is_last = self._following is None or isinstance(self._following[1], tape.Boot)
+        return None if math.isnan(late_ms) and (is_last or round >= start.logged) else late_ms
+
+    @abstractmethod
+    def forget(self, round: int) -> None:
+        """What it gave in this round."""
+
+    @abstractmethod
+    def _reads(self, item: tape.Item) -> list[tuple[Player, int]]: ...
+
+    @abstractmethod
+    def _play(self, start: Start, item: tape.Item) -> None: ...
+
+
+class PlantPlayer(Player):
+    plant: Plant  # from its first item on
+
+    def __init__(self, island: Playback) -> None:
+        super().__init__(island, PLANT)
+        self.samples: dict[int, list[Sample]] = {}  # by round and node
+        self.has_begun = False
+        self._model: CustomModel | None = None
+        self._left_off: LeftOff | None = None  # until its first round after a rejoin
+        self._boots = [one for one in island.survey.plant_boots if one.last_row is not None]
+        self._logged: dict[int, bytes] = {}  # the rows that those go on from
+        self._snapshots: dict[int, bytes | None] = {}
+
+    def forget(self, round: int) -> None:
+        self.samples.pop(round, None)
+
+    def _reads(self, item: tape.Item) -> list[tuple[Player, int]]:
+        return [*self._commands(item)] if isinstance(item, tape.PlantRound) else []
+
+    def _commands(self, item: tape.PlantRound) -> Iterator[tuple[NodePlayer, int]]:
+        for node, age in zip(self._island.nodes, item.ages, strict=True):
+            if age != tape.NO_COMMAND:
+                yield node, item.round - age - 1
+
+    def _play(self, start: Start, item: tape.Item) -> None:
+        self._island.enter_plant(self.due, not isinstance(item, tape.PlantRound))
+        match item:
+            case tape.PlantBoot():
+                self._boot(item)
+            case tape.Order():
+                self.plant.apply(int(item.rank), item.event)
+            case tape.PlantRound():
+                self._step(start, item)
+
+    def _boot(self, boot: tape.PlantBoot) -> None:
+        part = self._island.part
+        (island,) = part.islands
+        self._model = CustomModel(part, island) if island.plant else None
+        self.plant, self.has_begun = Plant(part, island, self._model), True
+        snapshot = None if boot.snapshot is None else self._snapshots.get(boot.snapshot)
+        if self._model is not None and snapshot is not None:
+            self._model.restore(snapshot)
+        rows = [Rows(0, PLANT, at, row) for at, row in self._logged.items() if _needs(boot, at)]
+        since = NEVER if boot.snapshot is None else boot.snapshot
+        self._left_off = LeftOff(rows, snapshot, since) if rows else None
+
+    def _step(self, start: Start, item: tape.PlantRound) -> None:
+        round, plant, part = item.round, self.plant, self._island.part
+        if self._left_off is not None:
+            self._left_off.resume(plant, part.islands[0])
+            self._left_off = None
+        for node, commanded in self._commands(item):
+            if not math.isnan(setpoint := node.setpoints.get(commanded, math.nan)):
+                plant.setpoints[node.place] = setpoint
+        plant.step(round)
+        self.samples[round] = [plant.sample(node.place) for node in self._island.nodes]
+        row = plant_row(round, plant)
+        if self._late_ms(start, round) is not None:
+            _extend(self.rows, Rows(0, PLANT, round, row), len(row))
+        for boot in (boot for boot in self._boots if _needs(boot, round)):
+            is_rounded = bool(rounding.plant_sizes(part))
+            self._logged[round] = (
+                rounding.rounded(np.frombuffer(row)).tobytes() if is_rounded else row
+            )
+            if round == boot.snapshot and self._model is not None:
+                self._snapshots[round] = self._model.snapshot()
+
+
+def _needs(boot: tape.PlantBoot, round: int) -> bool:
+    """Whether a plant that rejoins goes through its row of this round."""
+    last = -1 if boot.last_row is None else boot.last_row
+    return min(last, NEVER if boot.snapshot is None else boot.snapshot) <= round <= last
+
+
+def _extend(pieces: list[Rows], new: Rows, row_bytes: int) -> None:
+    """A piece takes at most so many rows, since each copies those before it."""
+    last = pieces[-1] if pieces else new
+    count = len(last.data) // row_bytes
+    if count < _PIECE_ROWS and last.first_round + count == new.first_round:
+        last.data += new.data
+    else:
+        pieces.append(new)
+
+
+class NodePlayer(Player):
+    _node: Node  # these two from its first item on
+    _writer: ReplayWriter
+
+    def __init__(self, island: Playback, station: Station, note: Callable[[bytes], object]) -> None:
+        super().__init__(island, station.kit.place)
+        self.station = station
+        self.links: list[tuple[NodePlayer, int]] = []  # by slot: the neighbor, and its slot
+        self.sent: dict[int, list[list[bytes]]] = {}  # by round, slot and place
+        self.setpoints: dict[int, float] = {}  # by round
+        self.unfated: list[bytes] = []  # sent to it by changed code, beyond what the tape names
+        self._notes = Notes(lambda line: first_round(line) < island.end and note(line))
+        self._frame = Frame()
+        self._sample: Sample | None = None
+        self._last_round = -1
+        self._written: Date = (-1, 0)  # the store's last write
+        self._before_write = b""  # the store without that
+        self._old_disks: dict[Date, bytes] = {}
+
+    def forget(self, round: int) -> None:
+        self.sent.pop(round, None)
+        self.setpoints.pop(round, None)
+
+    def _reads(self, item: tape.Item) -> list[tuple[Player, int]]:
+        if not isinstance(item, tape.Round):
+            return []
+        links = self.links
+        reads: list[tuple[Player, int]]
+        reads = [(links[slot][0], sent) for slot, sent, _ in item.heard if slot >= 0]
+        return reads if item.sample is None else [(self._island.plant, item.sample), *reads]
+
+    def _play(self, start: Start, item: tape.Item) -> None:
+        self._island.enter(self.due, self.place, isinstance(item, tape.Boot))
+        match item:
+            case tape.Round():
+                self._run(start, item)
+            case tape.Confirmed():
+                self._writer.polls = []
+                self._node.confirm(item.round, 0.0)
+            case tape.Order():
+                self._obey(start, item)
+            case tape.Boot():
+                self._boot(item)
+
+    def _run(self, start: Start, met: tape.Round) -> None:
+        round, node = met.round, self._node
+        if samples := self._island.plant.samples.get(-1 if met.sample is None else met.sample):
+            self._sample = samples[self.place]
+        node.set_stride(met.stride)
+        self._writer.polls = met.polls[0]
+        node.begin(round, self._sample)
+        for datagram in self._inbox(met):
+            self._frame.load(datagram)
+            node.receive(self._frame)
+        node.end(round)
+        self._send(met)
+        self._writer.polls, self._last_round = met.polls[1], round
+        late_ms = self._late_ms(start, round)
+        node.finish(round, late_ms or 0.0)
+        if late_ms is not None:
+            _extend(self.rows, Rows(0, self.place, round, bytes(self.station.log.rows)), ROW_SIZE)
+
+    def _inbox(self, met: tape.Round) -> list[bytes]:
+        """A name may stand for nothing: changed code sends less, or a lost round sent it."""
+        inbox, self.unfated = self.unfated, []
+        for slot, round, place in met.heard:
+            if slot < 0:
+                inbox.append(np.float64(place).tobytes())  # all that counts of a stray
+                continue
+            sender, far_slot = self.links[slot]
+            if round in sender.sent:
+                inbox += sender.sent[round][far_slot][place : place + 1]
+        return inbox
+
+    def _send(self, met: tape.Round) -> None:
+        node = self._node
+        sent: list[list[bytes]] = [[] for _ in self.links]
+        for slot, datagram in node.datagrams:
+            sent[slot].append(datagram)
+        for slot, frame in enumerate(node.frames):
+            if frame.size():
+                sent[slot].append(frame.dump())
+            if slot in met.sent:
+                self.links[slot][0].unfated += sent[slot][met.sent[slot] :]
+        self.sent[met.round], self.setpoints[met.round] = sent, node.setpoint
+
+    def _obey(self, start: Start, order: tape.Order) -> None:
+        kit, event = self.station.kit, order.event
+        (island,) = kit.scenario.islands
+        subjects = map(island.nodes.index, event.nodes) if event.kind.target == "operator" else ()
+        signed = [
+            (event.at, keying.reinstatement(self._island.secret, island, at, event.at, kit.place))
+            for at in subjects
+        ]
+        known = (index for *key, index in start.liars if key == [order.number, kit.name])
+        number = self._island.renumbered(next(known, order.number))
+        self._node.apply(number, event, signed, int(order.rank))
+
+    def _boot(self, boot: tape.Boot) -> None:
+        station = self.station
+        if station.node is not None:
+            self._island.check_programs([station])
+            station.end_node()
+            self._leave_disk(boot)
+        if boot.found.round > self._last_round and boot.found.setpoint is not None:
+            self._commit_lost(boot.found)
+        for disk, seed in boot.disks:
+            station.drive.crash(disk, seed)
+        kit = station.kit._replace(far_slots=boot.far_slots)
+        self._writer = ReplayWriter(kit, station.drive, boot.first_setpoint, self._note_write)
+        self._sample, self.unfated = None, []
+        station.node = self._node = Node(
+            kit,
+            boot.incarnation,
+            self._writer,
+            station.log,
+            self._notes,
+            station.announce,
+            hurried=boot.after_crash,
+        )
+
+    def _note_write(self, round: int, count: int) -> None:
+        """Before it is made: keep the store as it is, if a later start may find it so."""
+        self._written, self._before_write = (round, count), self.station.drive.file.read()
+        for date in self._island.survey.old_disks.get(self.place, ()):
+            if date < self._written:
+                self._old_disks.setdefault(date, self._before_write)
+
+    def _leave_disk(self, boot: tape.Boot) -> None:
+        """As the next start found it. It holds what this code committed, and not the live run."""
+        station, found = self.station, boot.found
+        date = found.round, found.count
+        if date in self._old_disks and not boot.after_crash:
+            station.drive = Drive.simulated()
+            station.drive.file.replace(self._old_disks.pop(date))
+        elif self._writer.is_out and date < self._written:
+            station.drive.file.replace(self._before_write)
+        elif found.synced:
+            self._writer.sync()
+
+    def _commit_lost(self, found: tape.Found) -> None:
+        """The last write of rounds that no tape has. Any isolation in it cannot be made again."""
+        assert found.setpoint is not None
+        opened = store.Store(self.station.drive.file)
+        opened.sequence = found.count - 1
+        opened.write(found.round, found.setpoint, [], memory=found.memory)
+        opened.sync()

@@ -1,0 +1,112 @@
+"""A first reading of an island's whole tape. It finds damage, and what must be kept for later."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from gridsieve import plugins
+from gridsieve.engine.replay.original import Original
+from gridsieve.records import tape
+from gridsieve.records.segment import PLANT
+from gridsieve.runfolder import tapes
+from gridsieve.scenario.kinds import KINDS
+from gridsieve.scenario.model import Event
+
+KEPT_ROUNDS = 32  # all that a node or the plant gives is kept for so long
+
+
+@dataclass
+class Survey:
+    number: int  # the island's, in the live run
+    end: int  # the first round that is not to be replayed
+    has_keys: bool
+    lost: list[tuple[int, int]]  # the spans of rounds in which some part of it has no tape
+    # By controller's index, or PLANT: the rounds whose datagrams or samples are read much later.
+    awaited: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    # By controller: the last writes, by round and count, of the old disks that it came back on.
+    old_disks: dict[int, set[tuple[int, int]]] = field(default_factory=lambda: defaultdict(set))
+    plant_boots: list[tape.PlantBoot] = field(default_factory=list)
+
+
+def survey(original: Original, number: int) -> Survey:
+    """Raises ``InputError`` if the tape is damaged or too large."""
+    island = original.scenario.islands[number]
+    try:
+        recorded = original.tape(number)
+        recorded.require_room()
+        head, rounds = recorded.head, original.rounds(number)
+        end = max(0, min(rounds, head.until))
+        lost = [(one.logged, min(one.cut, end)) for one in head.starts if not one.ended]
+        lost = [(first, until) for first, until in (*lost, (end, rounds)) if first < until]
+        found = Survey(number, end, bool(head.key_seed), lost)
+        events = [*head.events.values(), *_of_plant(found, recorded)]
+        for place, neighbors in enumerate(island.neighbors()):
+            events += _of_node(found, recorded, place, neighbors)
+        _check_events(events, original)
+    except ValueError as error:
+        path = tapes.path(original.folder, number).relative_to(original.folder)
+        raise original.refusal(f"{path} is damaged: {error}") from None
+    return found
+
+
+def _of_plant(found: Survey, recorded: tapes.Tape) -> list[Event]:
+    """Returns the events that it was given."""
+    events, last = [], -1
+    for _, item in recorded.items(PLANT):
+        match item:
+            case tape.PlantBoot():
+                found.plant_boots.append(item)
+            case tape.Order() if found.plant_boots:
+                events.append(item.event)
+            case tape.PlantRound() if (
+                found.plant_boots and last < item.round < recorded.head.rounds
+            ):
+                last = item.round
+            case _:
+                raise ValueError("an operation of the plant is out of place")
+    return events
+
+
+def _of_node(found: Survey, recorded: tapes.Tape, place: int, neighbors: list[int]) -> list[Event]:
+    events, last, has_booted = [], -1, False
+    synced = (-1, -1)  # the rounds in which its last two writes were seen to end
+    for _, item in recorded.items(place):
+        match item:
+            case tape.Round() if has_booted and last < item.round < recorded.head.rounds:
+                last = item.round
+                _note_reads(found, item, neighbors)
+                if tape.SYNCED in item.polls[0] or tape.SYNCED in item.polls[1]:
+                    synced = synced[1], last
+            case tape.Boot():
+                has_booted = True
+                is_old = item.found.round < synced[0] or not item.found.count
+                if is_old and last >= 0 and not item.after_crash:
+                    found.old_disks[place].add((item.found.round, item.found.count))
+            case tape.Order() if has_booted:
+                events.append(item.event)
+            case tape.Confirmed() if has_booted:
+                pass
+            case _:
+                raise ValueError("an operation of a controller is out of place")
+    return events
+
+
+def _note_reads(found: Survey, met: tape.Round, neighbors: list[int]) -> None:
+    oldest = met.round - KEPT_ROUNDS
+    if met.sample is not None and met.sample <= oldest:
+        found.awaited[PLANT].add(met.sample)
+    for slot, sent, _ in met.heard:
+        if slot >= len(neighbors):
+            raise ValueError("a datagram came over a link that there is not")
+        if sent <= oldest:
+            found.awaited[neighbors[slot]].add(sent)
+
+
+def _check_events(events: Iterable[Event], original: Original) -> None:
+    """Only the scenario may name code, since the user has been asked about that."""
+    specs = plugins.specs(original.scenario)
+    for event in events:
+        if event.do not in KINDS or (":" in (event.attack or "") and event.attack not in specs):
+            raise ValueError("it has an event that the scenario knows nothing of")

@@ -1,0 +1,207 @@
+"""The tape: the few facts of a live run that timing decided. All else can be computed again.
+
+Each controller and each plant writes a stream of operations. Most are one byte:
+
+    0 to 191    a datagram was handed over: 8 times its link's slot, plus by how many rounds it was
+                sent after the last one on that link. With 0, it is the next of that one's round.
+    192 to 199  the next round begins, on a sample of this age. 7 means that no new one had come.
+    200 to 207  from now on, its stride is so much over 1
+    208 to 213  what a look at the disk found: ``BUSY``, ``SYNCED`` or ``FAILED``. The first three
+                are for the beginning of a round, and the others for its end.
+
+The rest have operands, which ``OPERANDS`` gives. Each start sets the round with a ``SKIP``.
+A controller process imports this module, so it loads neither NumPy nor PyArrow.
+"""
+
+import struct
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Annotated, Any, Final, NamedTuple
+
+import msgspec
+from msgspec import Meta, Struct
+
+from gridsieve.scenario.model import Event
+
+SHORT_SLOTS: Final = 24
+LINK_CODES: Final = 8
+ROUND: Final = 192
+NO_NEW_SAMPLE: Final = 7
+STRIDE: Final = 200
+MOST_STRIDE: Final = 8
+POLL: Final = 208
+BUSY: Final = 0
+SYNCED: Final = 1
+FAILED: Final = 2
+AT_THE_END: Final = 3
+DATAGRAM: Final = 216  # any that one byte cannot name: slot, round and place
+STRAY: Final = 217  # a datagram that no neighbor sent, with the sender that it claims or -1
+SKIP: Final = 218  # to this round
+OLD_SAMPLE: Final = 219  # this round's is of that round
+CONFIRMED: Final = 220  # between two rounds, a write was seen to end: the round that it counts for
+SENT: Final = 221  # for a slot, how many datagrams left in this round. Only malware needs it.
+FOLLOWED: Final = 222  # a plant's next round: for each node, the age of its command in a byte
+NO_COMMAND: Final = 255
+RECORD: Final = 223  # so many bytes of MessagePack
+_MOST_HEARD: Final = 1 << 20
+
+OPERANDS: Final = {
+    DATAGRAM: struct.Struct("<BIH"),
+    STRAY: struct.Struct("<i"),
+    SKIP: struct.Struct("<I"),
+    OLD_SAMPLE: struct.Struct("<I"),
+    CONFIRMED: struct.Struct("<i"),
+    SENT: struct.Struct("<BH"),
+    RECORD: struct.Struct("<I"),
+}
+
+
+class Found(Struct, array_like=True):
+    """The last write in a store. Its evidence stays there."""
+
+    round: int = -1
+    count: int = 0  # of the store's writes so far
+    synced: bool = False
+    setpoint: float | None = None
+    memory: bytes = b""  # of the sensors
+
+
+class Boot(Struct, tag=0, array_like=True):
+    """A controller's process starts: with its host, or after a crash."""
+
+    round: int  # in which a crash was to end; else 0
+    incarnation: int
+    after_crash: bool
+    far_slots: int
+    first_setpoint: float  # committed before it was asked for, unless this is NaN
+    found: Found  # before the ``disks``
+    disks: list[tuple[str, int]]  # the arguments of each ``Drive.crash``
+
+
+class PlantBoot(Struct, tag=1, array_like=True):
+    last_row: int | None = None  # that its host's log had, if it goes on from there
+    snapshot: int | None = None  # the round of the user's own plant's
+
+
+class Order(Struct, tag=2, array_like=True):
+    """An injected event, or a new end for a hijack, as it was read before the next round."""
+
+    number: int  # what this start of the host called it
+    rank: Annotated[str, Meta(pattern=r"^\d{1,99}$")]  # it has over 64 bits
+    event: Event
+
+
+class Confirmed(NamedTuple):
+    round: int
+
+
+class Name(NamedTuple):
+    """Of a datagram. Changed code may send more or fewer, and the others keep their names."""
+
+    slot: int  # the receiver's; -1 for a stray
+    round: int  # in which it left its sender
+    place: int  # among those of that round and link; for a stray, the sender that it claims
+
+
+@dataclass(slots=True)
+class Round:
+    """What a controller met in one round."""
+
+    round: int
+    sample: int | None  # the round of a new one
+    stride: int
+    heard: list[Name] = field(default_factory=list)
+    polls: tuple[list[int], list[int]] = field(default_factory=lambda: ([], []))
+    sent: dict[int, int] = field(default_factory=dict)
+
+
+class PlantRound(NamedTuple):
+    round: int
+    ages: bytes  # by node, how long its command had been due
+
+
+Item = Boot | PlantBoot | Order | Confirmed | Round | PlantRound
+_RECORDS: Final = msgspec.msgpack.Decoder(Boot | PlantBoot | Order)
+
+
+def operation(code: int, *operands: int) -> bytes:
+    return bytes([code]) + OPERANDS[code].pack(*operands)
+
+
+def record(item: Boot | PlantBoot | Order) -> bytes:
+    data = msgspec.msgpack.encode(item)
+    return operation(RECORD, len(data)) + data
+
+
+def decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
+    """Of one stream, in blocks of whole operations. Raises ``ValueError`` if it is malformed."""
+    try:
+        yield from _decode(blocks, nodes)
+    except (struct.error, KeyError) as error:
+        raise ValueError("an operation is unknown or cut short") from error
+
+
+def _decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
+    outside = current = Round(-1, None, 1)  # no operation belongs there
+    following, stride, last = 0, 1, dict[int, Name]()
+    for code, operands in (one for block in blocks for one in _operations(block, nodes)):
+        if len(current.heard) > _MOST_HEARD:
+            raise ValueError("a round has more datagrams than any socket holds")
+        if code < ROUND:
+            slot, rounds = divmod(code, LINK_CODES)
+            _, sent, place = last[slot]
+            last[slot] = name = Name(slot, sent + rounds, 0 if rounds else place + 1)
+            current.heard.append(name)
+        elif POLL <= code < POLL + 2 * AT_THE_END:
+            moment, result = divmod(code - POLL, AT_THE_END)
+            current.polls[moment].append(result)
+        elif STRIDE <= code < POLL:
+            stride = code - STRIDE + 1
+        elif code == DATAGRAM:
+            last[operands[0]] = name = Name(*operands)
+            current.heard.append(name)
+        elif code == STRAY:
+            current.heard.append(Name(-1, current.round, *operands))
+        elif code == OLD_SAMPLE:
+            (current.sample,) = operands
+        elif code == SENT:
+            current.sent[operands[0]] = operands[1]
+        elif code == SKIP:
+            (following,) = operands
+        else:
+            if current is not outside:
+                yield current
+            elif outside != Round(-1, None, 1):
+                raise ValueError("an operation lies outside any round")
+            current = outside
+            if code < STRIDE:
+                age = code - ROUND
+                sample = None if age == NO_NEW_SAMPLE else following - age
+                current, following = Round(following, sample, stride), following + 1
+            elif code == FOLLOWED:
+                yield PlantRound(following, *operands)
+                following += 1
+            elif code == CONFIRMED:
+                yield Confirmed(*operands)
+            else:
+                yield (item := _RECORDS.decode(*operands))
+                if not isinstance(item, Order):
+                    stride, last = 1, {}
+    if current is not outside:
+        yield current
+
+
+def _operations(block: bytes, nodes: int) -> Iterator[tuple[int, tuple[Any, ...]]]:
+    at = 0
+    while at < len(block):
+        code, at = block[at], at + 1
+        if code < POLL + 2 * AT_THE_END:
+            yield code, ()
+        elif code == FOLLOWED:
+            yield code, struct.unpack_from(f"{nodes}s", block, at)
+            at += nodes
+        else:
+            operands, at = OPERANDS[code].unpack_from(block, at), at + OPERANDS[code].size
+            if code == RECORD:
+                operands, at = struct.unpack_from(f"{operands[0]}s", block, at), at + operands[0]
+            yield code, operands

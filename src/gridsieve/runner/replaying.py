@@ -1,0 +1,109 @@
+"""The way from a live run's folder to its replay: which code runs, and whether it may."""
+
+from __future__ import annotations
+
+import shlex
+from collections.abc import Sequence
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from gridsieve import plugins
+from gridsieve import scenario as scenarios
+from gridsieve.engine import replay as engine
+from gridsieve.engine.progress import Progress
+from gridsieve.engine.replay.survey import survey
+from gridsieve.errors import InputError
+from gridsieve.runner.precheck import precheck
+from gridsieve.scenario.model import Control, Island, Scenario
+from gridsieve.scenario.policies import OPTIONS
+from gridsieve.scenario.place import Place
+from gridsieve.system import folders
+from gridsieve.system import workers as pools
+from gridsieve.system.version import build
+
+Steered = TypeVar("Steered", Control, Island)
+
+_ASK = (
+    "{folder}: a replay would run this folder's code, with your rights: {code}. "
+    "If you trust it, give --trust-code"
+)
+
+
+def replay(
+    folder: Path,
+    out: Path,
+    *,
+    island: str | None = None,
+    policy: str | type | None = None,
+    programs: Sequence[Sequence[str]] = (),
+    trust_code: bool = False,
+    workers: int | None = None,
+    progress: Progress | None = None,
+) -> None:
+    """Fill the new folder ``out``. ``programs`` has a command for each ``[[program]]``, or one."""
+    original = engine.Original(folder)
+    names = [one.name for one in original.scenario.islands]
+    chosen = names if island is None else [Place(str(folder)).choose("island", island, names)]
+    numbers = [names.index(name) for name in chosen]
+    as_run = original.scenario if island is None else _only(original.scenario, numbers[0])
+    given = _given(policy, programs)
+    scenario = _with_code(as_run, given, policy is not None)
+    changed = _code(given) if policy is None else [given.control.policy, *_code(given)]
+    if (own := [code for code in _code(scenario) if code not in changed]) and not trust_code:
+        raise InputError(_ASK.format(folder=folder, code=", ".join(own)))
+    surveys = list(pools.each(partial(survey, original), numbers, workers))
+    if original.info.mark and original.info.mark.version != build():
+        changed.append(f"gridsieve {build()}")
+    if not all(one.has_keys for one in surveys):
+        changed.append("other keys")
+    # Even the user's own policy could import a module from the folder's copy.
+    with plugins.stored(folder, given) if trust_code else nullcontext(), plugins.fixed(scenario):
+        precheck(scenario, str(folder), plug_ins=True)
+        beside = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
+        with folders.claim(out / "scenario.toml", scenarios.dumps(scenario), beside):
+            options: dict[str, Any] = {"changed": [*dict.fromkeys(changed)], "workers": workers}
+            engine.replay(original, surveys, scenario, out, progress=progress, **options)
+
+
+def _code(scenario: Scenario) -> list[str]:
+    commands = (shlex.join(one.command) for one in scenario.programs)
+    return list(dict.fromkeys([*plugins.specs(scenario), *commands]))
+
+
+def _given(policy: str | type | None, commands: Sequence[Sequence[str]]) -> Scenario:
+    """A scenario that has nothing of note but this code, which is so checked and located."""
+    island = {"name": "any", "controllers": 4 + len(commands)}
+    programs = [{"nodes": [f"any/{at}"], "command": [*words]} for at, words in enumerate(commands)]
+    return scenarios.from_dict({"island": [island], "program": programs}, policy=policy)
+
+
+def _only(scenario: Scenario, number: int) -> Scenario:
+    part = scenarios.split(scenario)[number]
+    here = set(part.islands[0].nodes)
+    programs = [replace(one, nodes=[n for n in one.nodes if n in here]) for one in part.programs]
+    return replace(part, programs=[one for one in programs if one.nodes])
+
+
+def _with_code(scenario: Scenario, given: Scenario, has_policy: bool) -> Scenario:
+    programs, commands = scenario.programs, [one.command for one in given.programs]
+    if len(commands) == 1 and len({tuple(one.command) for one in programs}) == 1:
+        commands *= len(programs)
+    if commands and len(commands) != len(programs):
+        raise InputError(f"--program: give one for each of the run's, which has {len(programs)}")
+    if commands:
+        programs = [replace(one, command=new) for one, new in zip(programs, commands, strict=True)]
+    if not has_policy:
+        return replace(scenario, programs=programs)
+
+    def steered(table: Steered) -> Steered:
+        """A built-in policy gets only the options that it takes."""
+        taken = OPTIONS.get(policy := given.control.policy, table.options)
+        options = {name: value for name, value in table.options.items() if name in taken}
+        return replace(table, policy=policy, options=options)
+
+    islands = [one if one.policy is None else steered(one) for one in scenario.islands]
+    return replace(scenario, control=steered(scenario.control), islands=islands, programs=programs)

@@ -1,0 +1,251 @@
+"""A live run is computed again from its tape: the same with its own code, and not with other."""
+
+import bz2
+import json
+import shutil
+import struct
+import subprocess
+import sys
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from live_rigs import Command, hijack, scenario
+
+from gridsieve import InputError, api
+from gridsieve.runfolder import manifest, tapes
+
+pytestmark = pytest.mark.serial
+
+POLICY = """
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def steer(self, own, message):
+        if own.round >= 90 and self.site.name == "isle-1/3":
+            return super().steer(own, message) + 0.0
+        return super().steer(own, message)
+"""
+PROGRAM = """
+import sys
+sys.stdin.readline()
+print("ready", flush=True)
+for line in sys.stdin:
+    round, _, setpoint, *rest = map(float, line.split())
+    print(int(round), setpoint + 0.02 * rest[6] + 0.0 * (round >= 100), flush=True)
+"""
+EVENTS = [
+    {"at": 20, "until": 30, "do": "crash", "nodes": ["isle-0/1"], "disk": "empty"},
+    {"at": 30, "until": 80, "do": "pause", "nodes": ["isle-0/3"]},
+    {"at": 35, "until": 70, "do": "disk", "nodes": ["isle-1/1"], "fault": "slow", "delay_ms": 200},
+    {"at": 40, "until": 60, "do": "hijack", "nodes": ["isle-1/2"], "attack": "garbage"},
+    {"at": 45, "until": 55, "do": "crash", "nodes": ["isle-1/1"], "disk": "unsynced"},
+    hijack(110, "isle-0/2"),
+]
+CODE = f"""
+[control]
+policy = "mine.py:Mine"
+[network]
+loss = 0.05
+duplicate = 0.05
+spike_rate = 0.02
+[[program]]
+nodes = ["isle-0/0"]
+command = [{json.dumps(sys.executable)}, "law.py"]
+timeout_s = 60
+"""
+
+
+def record(folder, text, files=(), statuses=(0, 1, 3)):
+    for name, content in {"scenario.toml": text, **dict(files)}.items():
+        (folder / name).write_text(content)
+    Command(folder, "live").ends(*statuses)
+    return folder / "live"
+
+
+@pytest.fixture(scope="module")
+def live(tmp_path_factory):
+    text = scenario(150, *EVENTS, islands=2) + CODE
+    return record(tmp_path_factory.mktemp("live"), text, {"mine.py": POLICY, "law.py": PROGRAM})
+
+
+@pytest.fixture
+def copy(live, tmp_path):
+    return shutil.copytree(live, tmp_path / "copy")
+
+
+def replayed(folder, **options):
+    return api.replay(folder, **{"trust_code": True} | options).verdict.replay
+
+
+def summary(folder):
+    return json.loads((folder / "summary.json").read_text())
+
+
+def test_every_row_and_the_verdict_are_the_same(live, shell):
+    then = summary(live)
+    status = api.open_run(live).verdict.exit_code
+    said = shell("replay", live, "--out", "new", "--trust-code", "--no-report", expect=status)
+    now = summary(shell.folder / "new")
+    assert "Every row is identical" in said.stdout
+    assert (now["replay"]["identical"], now["replay"]["first_difference"]) == (True, None)
+    differing = {key for key in now if now[key] != then.get(key)}
+    assert differing <= {"replay", "notes", "cpu_us_per_controller_round"}
+    for table in ("rounds", "plant", "claims", "arrivals", "verdicts", "events", "faults"):
+        one, other = (api.open_run(at).frame(table) for at in (live, shell.folder / "new"))
+        assert one.equals(other) and (len(one) or table == "faults"), table
+    assert "matches the saved" in shell("verify", "new", expect=status).stdout
+
+
+def test_one_island_has_its_own_events_and_needs_no_others_program(live):
+    again = api.replay(live, island="isle-1", trust_code=True)
+    assert again.verdict.replay.identical and not again.scenario.programs
+    assert again.verdict.islands == api.open_run(live).verdict.islands[1:]
+    assert set(again.frame("claims").event) == {1} and again.scenario.events[1].attack == "garbage"
+
+
+def test_a_changed_constant_gives_the_first_difference_and_the_same_copy_none(live, tmp_path):
+    for name, text in {"same": POLICY, "other": POLICY.replace("+ 0.0", "+ 1e-4")}.items():
+        (tmp_path / f"{name}.py").write_text(text)
+    assert replayed(live, policy=f"{tmp_path}/same.py:Mine").identical
+    first = replayed(live, policy=f"{tmp_path}/other.py:Mine").first_difference
+    assert (first.node, first.table, first.column) == ("isle-1/3", "rounds", "setpoint")
+    assert 90 <= first.round < 100
+
+
+def test_it_runs_its_own_copy_unless_a_file_is_named_as_it_is_now(live):
+    mine = live.with_name("mine.py")
+    mine.write_text(POLICY.replace("+ 0.0", "+ 1e-4"))
+    live.with_name("law.py").unlink()
+    assert replayed(live).identical
+    assert replayed(live, policy=f"{mine}:Mine").first_difference.node == "isle-1/3"
+
+
+def test_so_does_another_build_of_a_program(live, tmp_path):
+    (tmp_path / "new.py").write_text(PROGRAM.replace("0.0 *", "1e-4 *"))
+    first = replayed(live, programs=[[sys.executable, str(tmp_path / "new.py")]]).first_difference
+    assert first.node == "isle-0/0" and 100 <= first.round < 110
+
+
+def test_changed_code_meets_the_same_deliveries_and_skipped_rounds(live):
+    columns = ["round", "node", "sample_age", "delivered"]
+    again = api.replay(live, policy="average", island="isle-0", trust_code=True)
+    assert not again.verdict.replay.identical
+    then = api.open_run(live).table("rounds", island="isle-0", columns=columns)
+    assert again.table("rounds", columns=columns) == then
+
+
+def test_a_row_that_the_code_did_not_make_is_not_copied(copy):
+    path = copy / "plant.parquet" / "00001.parquet"
+    rows = pq.read_table(path).to_pandas()
+    rows.loc[(rows["round"] == 77) & (rows.node == "isle-1/2"), "voltage"] = 1.25
+    pq.write_table(pa.Table.from_pandas(rows, pq.read_schema(path)), path)
+    manifest.write(copy)
+    first = replayed(copy).first_difference
+    assert (first.round, first.node, first.column, first.live) == (
+        77,
+        "isle-1/2",
+        "voltage",
+        "1.25",
+    )
+
+
+def test_a_folders_code_runs_only_with_the_flag(live, shell):
+    said = shell("replay", live, "--out", "new", expect=2).stderr
+    assert "mine.py:Mine" in said and "law.py" in said and "--trust-code" in said
+    said = shell("replay", live, "--out", "new", "--policy", "screened", expect=2).stderr
+    assert "mine.py" not in said and "law.py" in said and not (shell.folder / "new").exists()
+    assert replayed(live, policy="screened", island="isle-1", trust_code=False).identical
+
+
+def test_a_breakpoint_stops_time_and_no_watchdog_ends_it(live, shell):
+    stop = "            breakpoint() if own.round == 95 else None\n            return super"
+    (shell.folder / "stops.py").write_text(POLICY.replace("            return super", stop))
+    hasty = "from gridsieve.engine.virtual import supervisor; supervisor.HANG_S = 0.0"
+    words = ["replay", live, "--out", "new", "--island", "isle-1", "--policy", "stops.py:Mine"]
+    done = subprocess.run(
+        [sys.executable, "-c", f"{hasty}; from gridsieve import cli; cli.main()", *words],
+        input="import time; time.sleep(0.5); print('at', own.round)\nc\n",
+        cwd=shell.folder,
+        capture_output=True,
+        text=True,
+    )
+    assert "at 95" in done.stdout and "Every row is identical" in done.stdout, done.stderr
+
+
+def piece(node, data):
+    packed = bz2.compress(data)
+    return struct.pack("<iII", node, 0, len(packed)) + packed
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        (lambda data: data[:-9], "is damaged: a piece is cut short"),
+        (lambda data: data[:40] + b"\xff" + data[41:], "is damaged: a piece cannot be unpacked"),
+        (lambda data: data + bytes(1200), "is damaged: a piece is empty"),
+        (lambda data: data + piece(0, b"\xfe"), "is damaged: an operation is unknown"),
+        (lambda data: data + piece(9, b"\xc0"), "is damaged: a piece belongs to nobody"),
+        (lambda data: data + piece(0, b"\xda\0\0\0\0\xc0"), "is damaged: .* out of place"),
+        (lambda data: data + piece(0, bytes(1 << 24)) * 80, "larger than the limit"),
+    ],
+    ids=["short", "flipped", "padded", "unknown", "stranger", "backward", "oversized"],
+)
+def test_a_damaged_tape_is_refused_even_if_the_manifest_vouches_for_it(copy, change, reason):
+    path = tapes.path(copy, 1)
+    path.write_bytes(change(path.read_bytes()))
+    with pytest.raises(InputError, match=r"00001\.tape is damaged: it is not as the run wrote it"):
+        replayed(copy)
+    manifest.write(copy)
+    with pytest.raises(InputError, match=reason):
+        replayed(copy, out=copy.parent / "new")
+    assert not (copy.parent / "new").exists()
+
+
+def edit(path, old, new):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+RIG = '[rig]\nhost = "127.0.0.1"\nregisters = []\n\n[control]'
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        (lambda at: shutil.rmtree(at / "tape"), "it has no tape of isle-0"),
+        (lambda at: edit(at / "run.json", '"version": "', '"version": "9'), "another version"),
+        (lambda at: edit(at / "run.json", '"live"', '"virtual"'), "a virtual run has no tape"),
+        (lambda at: edit(at / "scenario.toml", "[control]", RIG), "its plant was a rig"),
+    ],
+    ids=["no tape", "version", "virtual", "rig"],
+)
+def test_so_is_a_folder_that_cannot_be_replayed(copy, change, reason):
+    change(copy)
+    manifest.write(copy)
+    with pytest.raises(InputError, match=reason):
+        replayed(copy)
+
+
+def test_a_policy_that_failed_live_fails_again_and_its_mend_gets_through(tmp_path):
+    fails = POLICY.replace("+ 0.0", "+ 1 / 0").replace("isle-1", "isle-0").replace("90", "40")
+    text = scenario(400) + '[control]\npolicy = "mine.py:Mine"\n'
+    folder = record(tmp_path, text, {"mine.py": fails}, [3])
+    last = api.open_run(folder).frame("rounds").query("node == 'isle-0/3'")["round"].max()
+    again = api.replay(folder, trust_code=True).verdict
+    assert "ZeroDivisionError" in again.errors[0] and again.replay.identical
+    mended = api.replay(folder, policy="screened").verdict
+    assert not mended.errors and mended.status == "inconclusive"
+    assert last < again.rounds_run <= mended.rounds_run < 400
+
+
+def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, shell):
+    write(scenario(50_000, hijack(20, "isle-0/2")))
+    run = start("out")
+    run.says("isolated")
+    run.wait(30)
+    run.kill()
+    shell("gather", run.out, "--no-report", expect=3)
+    again = api.replay(run.out).verdict
+    assert again.replay.identical and again.replay.changed == ["other keys"]
+    assert again.rounds_run == run.summary["rounds_run"] and again.status == "inconclusive"

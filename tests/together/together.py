@@ -1,0 +1,241 @@
+"""A live run that draws all features together from a seed, and what must be true of any such run.
+
+Features fail where two of them meet. So add each new one to ``draw``, with a stream of its own.
+For a campaign, with tests and tests/engine/live on the path:
+
+    python tests/together/together.py FOLDER FIRST_SEED LAST_SEED
+"""
+
+import json
+import shutil
+import signal
+import sys
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import count
+from pathlib import Path
+from random import Random
+
+import msgspec
+import numpy as np
+import psutil
+from live_rigs import NAMES, Command, wait_for
+from machine_share import free_port
+
+from gridsieve import InputError, api
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import operator
+from gridsieve.scenario.schedule import Schedule
+from gridsieve.tools.fuzz import cases
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+MOST_CONTROLLERS, ROUNDS = 10, 520
+POLICY = """
+from gridsieve.control.screened import Screened
+
+class Gentle(Screened):
+    def steer(self, own, message):
+        self.last = 0.75 * super().steer(own, message) + 0.25 * getattr(self, "last", own.setpoint)
+        return self.last
+"""
+PROGRAM = """
+import sys
+sys.stdin.readline()
+print("ready", flush=True)
+for line in sys.stdin:
+    round, _, setpoint, *rest = map(float, line.split())
+    print(int(round), setpoint + 0.02 * rest[6] + 0.02 * rest[7] * (1 - rest[4]), flush=True)
+"""
+INJECTED = [
+    {"do": "hijack", "nodes": ["side/1"], "attack": "offset", "share": 0.2},
+    {"do": "hijack", "nodes": ["side/1", "side/3"], "attack": "garbage", "for": 60},
+    {"do": "reinstate", "nodes": ["side/1"]},
+    {"do": "load", "nodes": ["side/2"], "scale": 1.2},
+    {"do": "crash", "nodes": ["side/0"], "for": 15, "disk": "unsynced"},
+    {"do": "pause", "nodes": ["side/2"], "for": 40},
+    {"do": "cut", "nodes": ["side/3"], "for": 30},
+    {"do": "disk", "nodes": ["side/0"], "fault": "slow", "delay_ms": 90, "for": 80},
+]
+
+
+@dataclass
+class Draw:
+    tables: dict
+    features: set[str] = field(default_factory=set)
+    options: list = field(default_factory=list)
+    hosts: int = 1
+    acts: list[tuple[int, object]] = field(default_factory=list)  # a round; an event or a mishap
+
+
+def draw(seed: int) -> Draw:
+    """The fuzzer gives an island with its weather, equipment, liars, faults and bursts."""
+    drawn = (cases.generate_wide(1000 * seed + n, channels=True) for n in count())
+    case = next(one for one in drawn if one.islands[0].size <= MOST_CONTROLLERS)
+    case = api.resolve(case, rounds=ROUNDS)
+    found = Draw(scenarios.to_dict(case))
+    tables, (island,) = found.tables, case.islands
+    tables["island"].insert(0, {"name": "side", "controllers": 4, "degree": [3, 3]})
+    found.features |= {event.do for event in case.events}
+    found.features |= {name for name in ("dynamics", "equipped_buses") if getattr(island, name)}
+
+    def has(feature: str, chance: float) -> Random | None:
+        random = Random(f"together/{seed}/{feature}")
+        if random.random() >= chance:
+            return None
+        found.features.add(feature)
+        return random
+
+    if has("policy", 0.3):
+        tables["control"]["policy"] = "gentle.py:Gentle"
+    if has("program", 0.3):
+        nodes = ["side/0", island.nodes[0]]
+        tables["program"] = [{"nodes": nodes, "command": [sys.executable, "law.py"]}]
+    if has("own plant", 0.15):
+        tables["island"][0]["plant"] = f"{EXAMPLES / 'batteries.py'}:Batteries"
+    if random := has("strict time", 0.5):
+        found.options += ["--slowdown", random.choice([0.25, 0.5, 1, 1])]
+    if has("budget", 0.2):
+        found.options += ["--disk-budget", 0.01]
+    if random := has("injected", 0.6):
+        found.acts += [(random.randrange(30, 350), one) for one in random.sample(INJECTED, 4)]
+    if random := has("stall", 0.3):
+        found.acts.append((random.randrange(30, 400), "stall"))
+    if has("hosts", 0.4):
+        found.hosts = 2
+        if has("spread", 0.5):
+            found.options.append("--spread")
+        if random := has("rejoin", 0.4):
+            found.acts.append((random.randrange(60, 150), "rejoin"))
+    found.acts.sort(key=lambda act: act[0])
+    return found
+
+
+def run(drawn: Draw, folder: Path) -> Path:
+    """Returns the run folder."""
+    (folder / "gentle.py").write_text(POLICY)
+    (folder / "law.py").write_text(PROGRAM)
+    api.save(api.build(drawn.tables, folder), folder / "scenario.toml")
+    shared = ["--hosts", ",".join(NAMES[: drawn.hosts]), "--port", free_port(), "--wait", 20]
+    commands = []
+
+    def start(host: int) -> Command:
+        own = [*shared, "--host-index", host] if drawn.hosts > 1 else []
+        commands.append(Command(folder, f"host{host}", *drawn.options, *own))
+        return commands[-1]
+
+    try:
+        first, *others = map(start, range(drawn.hosts))
+        first.says("started")
+        started = wait_for(lambda: (info := first.manifest)["started_unix"] and info)
+        period_s = drawn.tables["round_ms"] / 1000 * started["slowdown"]
+        for round, act in drawn.acts:
+            time.sleep(max(0.0, started["started_unix"] + round * period_s - time.time()))
+            if act == "rejoin":
+                others[0].kill(first)
+                start(1)
+            elif act == "stall":
+                with suppress(psutil.NoSuchProcess, ValueError):  # the run may be over
+                    _, victim = min(first.controllers().items())
+                    victim.suspend()
+                    time.sleep(40 * period_s)
+                    victim.resume()
+            else:
+                with suppress(InputError):  # likewise; or there is nobody to reinstate
+                    operator.inject(first.out, act)
+        first.ends(0, 1, 3)
+    finally:
+        for command in commands:
+            if command.process.poll() is None:
+                command.signal_all(signal.SIGKILL)
+                command.process.wait()
+    return first.out
+
+
+def check(drawn: Draw, folder: Path) -> None:
+    live = api.open_run(folder, workers=1)
+    given = json.loads((folder / "summary.json").read_text())
+    assert not live.verdict.errors and not live.verdict.damage, live.verdict.inconclusive
+    assert given == json.loads(msgspec.json.encode(live.verdict)), "verify has another verdict"
+    _check_replay(drawn, live)
+    if "rejoin" not in drawn.features:  # a host's outage skips the rounds of its grids
+        _check_events(live)
+    for island in live.scenario.islands:
+        _check_energy(live, island)
+
+
+def _check_replay(drawn: Draw, live: api.Run) -> None:
+    again = api.replay(live, live.folder.with_name("replay"), trust_code=True, report=False)
+    replay = again.verdict.replay
+    assert replay.lost_rounds == [] or "rejoin" in drawn.features
+    if not replay.identical and replay.lost_rounds:  # others heard what no tape has, or it stored
+        assert replay.first_difference.round >= min(first for _, first, _ in replay.lost_rounds)
+        drawn.features.add("differs after lost rounds")
+        return
+    assert replay.identical, replay.first_difference
+    own = {"replay", "notes", "cpu_us_per_controller_round"}
+    for name in set(live.verdict.__struct_fields__) - own:
+        assert getattr(again.verdict, name) == getattr(live.verdict, name), name
+
+
+def _check_events(live: api.Run) -> None:
+    ran = {row["event"] for row in live.table("events").to_pylist()}
+    # In strict time, a node that falls behind can sleep through a short event.
+    due = {
+        number
+        for number, event in enumerate(live.scenario.events)
+        if event.named and (event.until or ROUNDS) - event.at > 10
+    }
+    assert due <= ran, f"these events never ran: {due - ran}"
+
+
+def _check_energy(live: api.Run, island) -> None:
+    """What the converters gave is what the loads took, and about what the stated lines lose."""
+    if island.plant:
+        return
+    where, buses = {"island": island.name}, island.bus_order
+    plant = live.frame("plant", **where).pivot(index="round", columns="node")
+    voltage = plant["voltage"].join(
+        live.frame("buses", **where).pivot(index="round", columns="bus")["voltage"]
+        if island.plain_buses
+        else []
+    )
+    names = [f"{island.name}/{bus.name}" for bus in buses]
+    places = {bus.name: at for at, bus in enumerate(buses)}
+    converters = names[: len(island.converters)]
+    given = (plant["share"][converters] * voltage[converters]).to_numpy()
+    given = given @ island.base_kw[: len(converters)]
+    shed = set()
+    if island.equipped_buses:
+        shed = set(live.frame("equipment", **where).query("shed > 0")["round"])
+    now, sums = Schedule(live.scenario, island), np.zeros(4)
+    for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
+        now.advance(round)
+        if at.min() > 0.8 and round not in shed:  # lower down, loads give way
+            loads = np.array(now.power_kw) + at * now.current_kw + at**2 * now.resistance_kw
+            lost = sum(
+                (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
+                for line, is_open in zip(island.lines, now.openings, strict=True)
+                if not is_open
+            )
+            sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
+    given, taken, lost, turnover = sums
+    assert abs(given - taken - lost) <= 0.5 * lost + 0.005 * turnover, (island.name, sums)
+
+
+def main(root: Path, seeds: range) -> None:
+    """Prints a line for each seed, and keeps the folders of those that fail."""
+    for seed in seeds:
+        (folder := root / str(seed)).mkdir(parents=True)
+        drawn = draw(seed)
+        try:
+            check(drawn, run(drawn, folder))
+        except Exception as error:
+            print(seed, "FAILED", sorted(drawn.features), repr(error)[-600:], flush=True)
+        else:
+            print(seed, "passed", sorted(drawn.features), flush=True)
+            shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), range(int(sys.argv[2]), int(sys.argv[3]) + 1))
