@@ -218,7 +218,7 @@ class Pipes:
         """In that round, or else in the last that it was asked about."""
         round = self._shared[_ROUND] if round is None else round
         when = "at its start" if round < 0 else f"in round {round}"
-        return SimulatorError(f"{when}, program {self.program.command[0]} {how}")
+        return SimulatorError(f"{when}, program {self.program.name} {how}")
 
 
 class ProgramProcess:

@@ -367,6 +367,12 @@ class Program(Struct, kw_only=True, forbid_unknown_fields=True):
     timeout_s: Annotated[float, Meta(ge=0.01, le=86_400)] = 5.0  # for each answer
     screens: bool = False  # it also makes the estimates, and the marks on its neighbors
 
+    @property
+    def name(self) -> str:
+        """The files in its command, so that a script is named with its interpreter."""
+        first, *rest = self.command
+        return " ".join([first, *(word for word in rest if word.startswith("/"))])
+
 
 class WordAddress(NamedTuple):
     """Where one word lies in a Modbus server."""

@@ -33,7 +33,7 @@ def check(
     """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
     largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
-    if largest != resource.RLIM_INFINITY and largest < 6 * workers * RING_BYTES:
+    if largest != resource.RLIM_INFINITY and largest < 5 * workers * RING_BYTES:
         raise InputError(
             "a live run passes its records through a very large sparse file in memory, and files "
             f"are limited to {_size(largest)}. Give `ulimit -f unlimited`, or use --engine virtual"
@@ -78,8 +78,8 @@ def free_bytes(folder: Path) -> float:
 
 
 def check_address_space(islands: int) -> None:
-    """A plant's process maps two rings for each of its islands, and one of its own."""
-    limit, needed = resource.getrlimit(resource.RLIMIT_AS)[0], (2 * islands + 3) * RING_BYTES
+    """A plant's process maps a ring for each of its islands, one of its own, and small ones."""
+    limit, needed = resource.getrlimit(resource.RLIMIT_AS)[0], (islands + 3) * RING_BYTES
     if limit != resource.RLIM_INFINITY and limit < needed:
         raise InputError(
             f"this run needs {_size(needed)} of address space, though far less memory, and the "

@@ -216,7 +216,7 @@ def _culprit(part: Scenario, position: int) -> tuple[str, str]:
         return f"the plant of {island.name}", f"in round {round}, plug-in {island.plant}"
     node = island.nodes[index]
     foreign = [f"plug-in {spec}" for spec in plugins.specs(part) if spec != island.plant]
-    foreign += [f"program {one.command[0]}" for one in part.programs if node in one.nodes]
+    foreign += [f"program {one.name}" for one in part.programs if node in one.nodes]
     return node, f"in round {round}, {' or '.join(foreign) or 'its controller'}"
 
 

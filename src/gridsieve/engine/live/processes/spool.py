@@ -30,6 +30,7 @@ from gridsieve.system.processes import memory_file
 _PAGE: Final = mmap.ALLOCATIONGRANULARITY
 _CELLS: Final = _PAGE // 8
 RING_BYTES: Final = 1 << 28  # of address space, not of memory: hours of a controller's rows
+_PLANT_TAPE_BYTES: Final = RING_BYTES // 32  # it fills more slowly than the ring of its rows
 _FREE_BYTES: Final = 1 << 15  # at once, as it interrupts the core of the process that maps them
 _KEPT_BYTES: Final = 1 << 16  # a large island's rows in one segment
 _LAP: Final = memory.LAP
@@ -43,6 +44,7 @@ class Area(NamedTuple):
     writer: int
     cell: int
     offset: int
+    size: int = RING_BYTES
 
 
 @final
@@ -50,7 +52,7 @@ class Ring:
     """The writer's side of an area. It takes over from an earlier process."""
 
     def __init__(self, descriptor: int, area: Area) -> None:
-        self.data = memoryview(mmap.mmap(descriptor, RING_BYTES, offset=area.offset))
+        self.data = memoryview(mmap.mmap(descriptor, area.size, offset=area.offset))
         counts = mmap.mmap(descriptor, _PAGE, offset=area.writer * _PAGE)
         self.count = memoryview(counts).cast("q")[area.cell : area.cell + 2]
         bytes(self.data[:1])  # its first use comes in a start or a storm: take the page fault now
@@ -121,7 +123,8 @@ class Spool:
         return self._add(self._rows, writer, island, PLANT, row_bytes)
 
     def add_tape(self, writer: int, island: int, place: int) -> Area:
-        return self._add(self._tapes, writer, island, place, 0)
+        room = _PLANT_TAPE_BYTES if place == PLANT else RING_BYTES
+        return self._add(self._tapes, writer, island, place, 0, room)
 
     def take_rows(self) -> list[Rows]:
         """Take the notes after these, so that no row comes without its round's notes."""
@@ -144,10 +147,18 @@ class Spool:
         self._map.close()
         os.close(self.descriptor)
 
-    def _add(self, sources: list[_Source], writer: int, island: int, node: int, size: int) -> Area:
-        area = Area(writer, self._cells[writer], self._size)
+    def _add(
+        self,
+        sources: list[_Source],
+        writer: int,
+        island: int,
+        node: int,
+        size: int,
+        room: int = RING_BYTES,
+    ) -> Area:
+        area = Area(writer, self._cells[writer], self._size, room)
         self._cells[writer] += 2
-        self._size += RING_BYTES
+        self._size += room
         os.ftruncate(self.descriptor, self._size)
         sources.append(_Source(area, island, node, size))
         return area
@@ -165,19 +176,20 @@ class Spool:
 
     def _read(self, source: _Source, count: i64) -> bytes:
         base = source.area.offset
-        start: i64 = source.taken % RING_BYTES
-        size: i64 = min(count - source.taken, RING_BYTES)
-        data = os.pread(self.descriptor, min(size, RING_BYTES - start), base + start)
+        room: i64 = source.area.size
+        start: i64 = source.taken % room
+        size: i64 = min(count - source.taken, room)
+        data = os.pread(self.descriptor, min(size, room - start), base + start)
         if len(data) < size:
             data += os.pread(self.descriptor, size - len(data), base)
-        if self._counts[source.index] - source.lap - source.freed > RING_BYTES - _FREE_BYTES:
+        if self._counts[source.index] - source.lap - source.freed > room - _FREE_BYTES:
             source.taken = count
             raise SimulatorError("the launcher fell so far behind that records were overwritten")
         source.taken = count
         if count >= _KEPT_BYTES:
             source.freed = max(source.freed, i64(_KEPT_BYTES))
         while _KEPT_BYTES <= source.freed <= count - _FREE_BYTES:
-            offset = base + source.freed % RING_BYTES
+            offset = base + source.freed % room
             with mmap.mmap(self.descriptor, _FREE_BYTES, offset=offset) as pages:
                 pages.madvise(mmap.MADV_REMOVE)
             source.freed += _FREE_BYTES
