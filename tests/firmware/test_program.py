@@ -368,3 +368,10 @@ def test_how_a_program_takes_the_end_of_its_input_is_not_judged(shell, engine):
     with open(shell.folder / "fw.sh", "a") as script:
         script.write("exit 1\n")
     assert not run(shell, "small.toml", engine, "--rounds", 30)["inconclusive"]
+
+
+def test_a_script_that_fails_is_named_and_not_only_its_interpreter(shell):
+    attach(shell, "exit 7")
+    command = 'program.0.command=["sh", "fw.sh", "--quiet"]'
+    (error,) = run(shell, "small.toml", "virtual", "--set", command, expect=3)["errors"]
+    assert f"/sh {shell.folder / 'fw.sh'} " in error and "--quiet" not in error
