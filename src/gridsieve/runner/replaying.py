@@ -19,8 +19,8 @@ from gridsieve.engine.replay.survey import survey
 from gridsieve.errors import InputError
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario.model import Control, Island, Scenario
-from gridsieve.scenario.policies import OPTIONS
 from gridsieve.scenario.place import Place
+from gridsieve.scenario.policies import OPTIONS
 from gridsieve.system import folders
 from gridsieve.system import workers as pools
 from gridsieve.system.version import build

@@ -109,6 +109,7 @@ def _as_live(original: Original, scenario: Scenario, own: RunInfo) -> RunInfo:
         full_sockets=[one for one in live.full_sockets if is_here(one.node)],
         slow_starts=[one for one in live.slow_starts if is_here(one.node)],
         hangs=[one for one in live.hangs if is_here(one.node)],
+        voided=[one for one in live.voided if one.island in islands],
     )
     if live.unlisted_round is not None:  # its events are not what the scenario says, nor are ours
         for failure in live.failures:
