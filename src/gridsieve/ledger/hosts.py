@@ -1,0 +1,352 @@
+"""A store on the hosts' own disks. Each name is a register, which a few hosts decide.
+
+The ledger says who votes on its next entry. A segment says who votes on the next one: its writer
+and the next two hosts of the ring, so that no host holds the logs of the whole fleet.
+"""
+
+import asyncio
+import math
+import random
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from gridsieve.errors import SimulatorError
+from gridsieve.ledger.registers import (
+    Accept,
+    Ballot,
+    Commit,
+    Copy,
+    Prepare,
+    Read,
+    Register,
+    Reply,
+    Request,
+    Value,
+    is_quorum,
+    vote,
+)
+from gridsieve.ledger.state import KEEPERS, VOTERS, Ledger
+from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store, Voter
+
+_FIRST = Name(LEDGER, 0)
+_BALLOTS = 8  # that one call tries against other proposers
+_BACKOFF_S = 0.01
+_COPIES = 4  # of one log's segments, that a repair asks for at once
+_CHILDREN = 5  # that follow the ledger through one host
+_HEARSAY_S = 1.5  # an older word that there is no new entry sends a host to the voters
+
+Replies = dict[str, Reply]  # by host
+
+
+class Disk(Protocol):
+    async def update(
+        self, run: str, name: Name, change: Callable[[Register], Register]
+    ) -> Register:
+        """Change one register atomically, and return it once it would survive a power loss."""
+
+
+class Network(Protocol):
+    async def ask(self, host: str, request: Request) -> Reply:
+        """Raises ``OSError`` if the host does not answer in time."""
+
+
+class HostsStore(Store):
+    def __init__(
+        self, me: Voter, hosts: list[str], ledger: Ledger, disk: Disk, network: Network
+    ) -> None:
+        """``hosts`` are those of the command line. The first few must all answer to begin a run."""
+        self._me, self._hosts, self._ledger = me, hosts, ledger
+        self._disk, self._network = disk, network
+        self._random = random.Random(me.start)
+        self._ballot = 0  # the highest number that was used or seen here
+        self._untried: dict[str, int] = {}  # by own log: the first segment never proposed
+        self._newest: dict[str, tuple[int, list[Voter]]] = {}  # by log: a number, and its voters
+        self._unfinished: dict[str, tuple[int, Ballot]] = {}  # by series: the last such vote seen
+        self._exist: dict[str, int] = {}  # by log: so many segments are known to be chosen
+        self._copied: dict[str, int] = {}  # by log: so many are known to be on this disk
+        self._to_keep: tuple[int, list[str]] = 0, []  # the logs, as of so many entries
+        self._current_at = -math.inf  # when the voters last had no entry that this disk lacks
+        self._parent: tuple[int, str | None] = 0, None  # as of so many entries
+        self._failure: OSError | None = None  # of this host's disk
+        self._asking: set[asyncio.Task[None]] = set()
+
+    async def answer(self, request: Request) -> Reply:
+        """This host's vote."""
+        name, current_at = request.name, self._current_at
+        try:
+            register = await self._disk.update(request.run, name, lambda old: vote(old, request))
+        except OSError as error:
+            self._failure = error
+            raise
+        if isinstance(request, Accept) and request.run == self._run(name):
+            self._exist[name.series] = max(self._exist.get(name.series, 0), name.number)
+        is_needed = isinstance(request, Read | Prepare) or (
+            isinstance(request, Accept) and register.chosen
+        )
+        told = register if is_needed else replace(register, value=None)
+        return Reply(self._me, told, _now() - current_at)
+
+    async def create(self, name: Name, value: bytes) -> bytes:
+        name.check_size(len(value))
+        voters = await self._voters(name)
+        own = Value(value, voters, [] if name.series == LEDGER else self._keepers(name.series))
+        is_own = name.series != LEDGER and self._ledger.writers[name.series].join.voter == self._me
+        if is_first_try := is_own and name.number >= self._untried.get(name.series, 0):
+            self._untried[name.series] = name.number + 1
+        try:
+            chosen = await self._propose(name, own, is_first_try)
+        except NoMajority:  # it may have been chosen long ago, by voters that have gone since
+            if (found := await self._search(name)) is None:
+                raise
+            chosen = found
+        return await self._note(name, chosen)
+
+    async def get(self, name: Name) -> bytes | None:
+        if self._failure is not None:  # the others may need its vote, so it must not linger
+            raise SimulatorError(f"this host can no longer vote: {self._failure}")
+        value = await self._find(name)
+        return None if value is None else await self._note(name, value)
+
+    async def fetch(self, name: Name) -> bytes:
+        return await self._note(name, await self._fetch(name))
+
+    async def first_voters(self) -> list[Voter]:
+        hosts = self._hosts[:VOTERS]
+        replies = await self._ask(hosts, Read("", _FIRST), lambda _: False)
+        if missing := [host for host in hosts if host not in replies]:
+            raise NoMajority(f"no answer from {', '.join(missing)}")
+        return [replies[host].voter for host in sorted(hosts)]
+
+    async def repair(self) -> None:
+        """Copy what this host is to keep, and lacks. To be called again and again."""
+        logs = deque(self._logs_to_keep())
+
+        async def work() -> None:
+            while logs:
+                await self._repair(logs.popleft())
+
+        await asyncio.gather(*(work() for _ in range(KEEPERS)))
+
+    async def close(self) -> None:
+        for task in self._asking:
+            task.cancel()
+        await asyncio.gather(*self._asking, return_exceptions=True)
+
+    async def _repair(self, log: str) -> None:
+        async def copy(name: Name) -> bool:
+            with suppress(OSError):
+                await self.answer(Copy(self._run(name), name, await self._fetch(name)))
+                return True
+            return False
+
+        end = self._ledger.writers[log].end or self._exist.get(log, 0)
+        for first in range(self._copied.get(log, 0), end, _COPIES):
+            numbers = range(first, min(first + _COPIES, end))
+            if not all(await asyncio.gather(*(copy(Name(log, one)) for one in numbers))):
+                return
+            self._copied[log] = numbers.stop
+
+    def _run(self, name: Name) -> str:
+        return "" if name == _FIRST or not self._ledger.entries else self._ledger.start.author
+
+    def _keepers(self, log: str) -> list[Voter]:
+        return self._ledger.keepers(self._ledger.writers[log].host)
+
+    def _logs_to_keep(self) -> list[str]:
+        if self._to_keep[0] != len(self._ledger):
+            logs = [log for log in self._ledger.writers if self._me in self._keepers(log)]
+            self._to_keep = len(self._ledger), logs
+        return self._to_keep[1]
+
+    def _everybody(self) -> list[str]:
+        return [*self._hosts, *(writer.host for writer in self._ledger.live())]
+
+    async def _voters(self, name: Name) -> list[Voter]:
+        if name == _FIRST:  # no disk or start is known yet, so all must agree
+            return [Voter(host, "", "") for host in self._hosts[:VOTERS]]
+        if name.series == LEDGER:
+            return self._ledger.voters[name.number]
+        if name.number == 0:
+            return self._ledger.writers[name.series].join.keepers
+        number, voters = self._newest.get(name.series, (0, []))
+        if number == name.number:
+            return voters
+        return (await self._fetch(Name(name.series, name.number - 1))).next_voters
+
+    async def _note(self, name: Name, chosen: Value) -> bytes:
+        """Every host keeps the entries that it reads, so it has them before it can be a voter."""
+        if name.series == LEDGER:
+            await self.answer(Copy(self._run(name), name, chosen))
+        elif name.number >= self._newest.get(name.series, (0, []))[0]:
+            self._newest[name.series] = name.number + 1, chosen.next_voters
+        return chosen.data
+
+    async def _fetch(self, name: Name) -> Value:
+        if value := await self._find(name) or await self._search(name):
+            return value
+        raise NoMajority(f"no host that answers has {name}")
+
+    async def _find(self, name: Name) -> Value | None:
+        """On this disk, or else where it should be."""
+        own = (await self.answer(Read(self._run(name), name))).register
+        if own.chosen:
+            return own.value
+        if name.series != LEDGER:
+            keepers = self._keepers(name.series)
+            latest = self._newest.get(name.series, (0, []))[1]
+            hosts = (one.host for one in keepers + latest)
+            return await self._settle(name, await self._read(hosts, name, keepers))
+        if name == _FIRST or name.number > len(self._ledger):
+            return await self._search(name)
+        return await self._next_entry(name)
+
+    async def _next_entry(self, name: Name) -> Value | None:
+        """The hosts form a tree, so that the voters' work does not grow with the fleet."""
+        asked_at, voters = _now(), self._ledger.voters[name.number]
+        if (parent := self._find_parent()) is not None:
+            for reply in (await self._read([parent], name)).values():
+                if reply.register.chosen:
+                    return reply.register.value
+                if reply.ledger_age_s < _HEARSAY_S:
+                    self._current_at = asked_at - reply.ledger_age_s
+                    return None
+        replies = await self._read((voter.host for voter in voters), name, voters)
+        if not (_chosen(replies) or _is_quorum(voters, replies)):
+            replies = await self._read(self._everybody(), name)
+        elif _highest(replies).value is None:
+            self._current_at = asked_at
+        return await self._settle(name, replies)
+
+    def _find_parent(self) -> str | None:
+        if self._parent[0] != len(self._ledger):
+            hosts = list(dict.fromkeys(writer.host for writer in self._ledger.live()))
+            place = bisect_left(hosts, self._me.host) // _CHILDREN - 1
+            self._parent = len(self._ledger), hosts[place] if place >= 0 else None
+        return self._parent[1]
+
+    async def _search(self, name: Name) -> Value | None:
+        return await self._settle(name, await self._read(self._everybody(), name))
+
+    async def _read(
+        self, hosts: Iterable[str], name: Name, voters: list[Voter] | None = None
+    ) -> Replies:
+        """It does not wait for more hosts than a quorum of ``voters``."""
+
+        def is_enough(replies: Replies) -> bool:
+            return _chosen(replies) is not None or bool(voters and _is_quorum(voters, replies))
+
+        return await self._ask(hosts, Read(self._run(name), name), is_enough)
+
+    async def _settle(self, name: Name, replies: Replies) -> Value | None:
+        """The chosen value. A vote that its proposer has left unfinished is finished here."""
+        if chosen := _chosen(replies):
+            return chosen
+        if (highest := _highest(replies)).value is None:
+            return None
+        seen_before, self._unfinished[name.series] = (
+            self._unfinished.get(name.series),
+            (name.number, highest.accepted),
+        )
+        if seen_before == self._unfinished[name.series]:  # else its proposer may still be at work
+            with suppress(OSError):
+                return await self._propose(name, highest.value, is_first_try=False)
+        return None
+
+    async def _propose(self, name: Name, own: Value, is_first_try: bool) -> Value:
+        """Nobody else has a lower ballot for a writer's segment, so its first try skips a phase."""
+        run = self._run(name)
+        for attempt in range(_BALLOTS):
+            value, ballot = own, (0, self._me.start)
+            if attempt:
+                await asyncio.sleep(self._random.random() * _BACKOFF_S * 2**attempt)
+            if attempt or not is_first_try:
+                self._ballot += 1
+                ballot = self._ballot, self._me.start
+                promises = await self._poll(own.voters, Prepare(run, name, ballot))
+                if chosen := _chosen(promises):
+                    return chosen
+                if not _is_quorum(own.voters, promises := _granting(promises, ballot)):
+                    continue
+                value = _highest(promises).value or own
+            replies = await self._poll(own.voters, Accept(run, name, ballot, value))
+            if chosen := _chosen(replies):
+                return chosen
+            if _is_quorum(own.voters, _granting(replies, ballot)):
+                self._send((one.host for one in own.voters), Commit(run, name, ballot))
+                return value
+        raise TimeoutError(f"other hosts keep proposing values for {name}")
+
+    async def _poll(self, voters: list[Voter], request: Prepare | Accept) -> Replies:
+        def is_enough(replies: Replies) -> bool:
+            return _chosen(replies) is not None or _is_quorum(voters, replies)
+
+        replies = await self._ask((voter.host for voter in voters), request, is_enough)
+        self._ballot = max([self._ballot, *(one.register.promised[0] for one in replies.values())])
+        if not is_enough(replies):
+            silent = ", ".join(one.host for one in voters if one.host not in replies)
+            cause = f"no answer from {silent}" if silent else "most of their disks were replaced"
+            raise NoMajority(f"too few hosts can decide {request.name}: {cause}")
+        return replies
+
+    async def _ask(
+        self, hosts: Iterable[str], request: Request, is_enough: Callable[[Replies], bool]
+    ) -> Replies:
+        """The hosts that have not answered by then still get the request."""
+        replies: Replies = {}
+        arrivals: asyncio.Queue[tuple[str, Reply | None]] = asyncio.Queue()
+        for _ in range(self._send(hosts, request, arrivals.put_nowait)):
+            host, reply = await arrivals.get()
+            if reply is not None:
+                replies[host] = reply
+                if is_enough(replies):
+                    break
+        return replies
+
+    def _send(
+        self,
+        hosts: Iterable[str],
+        request: Request,
+        deliver: Callable[[tuple[str, Reply | None]], None] = lambda _: None,
+    ) -> int:
+        async def ask(host: str) -> None:
+            reply = None
+            try:
+                with suppress(OSError):
+                    is_here = host == self._me.host
+                    reply = await (
+                        self.answer(request) if is_here else self._network.ask(host, request)
+                    )
+            finally:
+                # Two names may lead to one machine, which must not vote twice.
+                deliver((host, reply if reply and reply.voter.host == host else None))
+
+        for host in (distinct := dict.fromkeys(hosts)):
+            self._asking.add(task := asyncio.create_task(ask(host)))
+            task.add_done_callback(self._asking.discard)
+        return len(distinct)
+
+
+def _is_quorum(voters: list[Voter], replies: Replies) -> bool:
+    return is_quorum(voters, {host: reply.voter for host, reply in replies.items()})
+
+
+def _granting(replies: Replies, ballot: Ballot) -> Replies:
+    return {host: reply for host, reply in replies.items() if reply.register.promised == ballot}
+
+
+def _chosen(replies: Replies) -> Value | None:
+    return next((one.register.value for one in replies.values() if one.register.chosen), None)
+
+
+def _highest(replies: Replies) -> Register:
+    registers = (reply.register for reply in replies.values())
+    return max(registers, key=lambda one: one.accepted, default=Register())
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()

@@ -1,0 +1,384 @@
+"""One writer's part in a run: it joins, logs, follows the ledger, and takes over from the dead.
+
+All of it runs on one event loop. Each step reads what is to be done off the ledger, so a step whose
+answer was lost is simply taken again.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.ledger import placement
+from gridsieve.ledger.entries import (
+    Break,
+    ChangeVoters,
+    End,
+    Entry,
+    Fence,
+    Join,
+    Order,
+    Progress,
+    Release,
+    Segment,
+    Start,
+    Strand,
+    Takeover,
+    Verdict,
+    decode_entry,
+    decode_segment,
+    encode,
+)
+from gridsieve.ledger.log import BACKLOG_BYTES, Log, Report, Spool, entomb, is_ended
+from gridsieve.ledger.state import Ledger, Refused, Span, Writer
+from gridsieve.ledger.store import LEDGER, Damaged, Name, NoMajority, Store, Voter
+from gridsieve.ledger.watch import Pulse, Watch
+
+_QUIET_TICKS = 3
+
+
+@dataclass(frozen=True)
+class Settings:
+    capacity: int  # the controllers that this host can run at full pace
+    hosts: int = 1  # islands are placed once so many have joined, or after ``wait_s``
+    wait_s: float = 30.0  # for a silent writer, while the store answers
+    tick_s: float = 0.25  # between two looks at the store
+    backlog_bytes: int = BACKLOG_BYTES
+
+
+class Duty(NamedTuple):
+    """An island that this writer is to run."""
+
+    epoch: int
+    base: Span | None  # where it left off. Its state is in the segments from that checkpoint on.
+    # Whether the controllers' stores on this disk go on from there. If not, they are void.
+    own_disk: bool
+    helpers: list[str]
+    orders: list[Order]
+    is_wanted: bool  # by another host, so it is to be reported as stopped
+
+
+async def read(store: Store, ledger: Ledger) -> None:
+    """Catch up with the store, as far as that shows."""
+    while ledger.verdict is None:
+        number = len(ledger)
+        if (value := await store.get(Name(LEDGER, number))) is None:
+            return
+        _learn(ledger, number, value)
+
+
+def _learn(ledger: Ledger, number: int, value: bytes) -> None:
+    if number == len(ledger):  # else another task has read it meanwhile
+        try:
+            ledger.apply(decode_entry(number, value))
+        except Refused as error:
+            raise Damaged(f"entry {number} of the ledger is impossible: {error}") from None
+
+
+class Member:
+    """A host whose writer is fenced goes on as a new member, with the same ledger and store."""
+
+    def __init__(
+        self, id: str, me: Voter, settings: Settings, ledger: Ledger, store: Store, spool: Spool
+    ) -> None:
+        self.id, self.me, self.ledger = id, me, ledger
+        self.log = Log(self.id, store, spool, settings.backlog_bytes)
+        self.trouble: OSError | None = None  # why the last segment could not be published
+        self._settings, self._store, self._spool = settings, store, spool
+        self._appending = asyncio.Lock()
+        self._watch = Watch(_QUIET_TICKS * settings.tick_s)
+        self._spooled: dict[Name, bytes] = {}  # by earlier starts on this disk
+        self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
+        self._answered_s = 0.0  # the time since joining in which the store has answered
+        self._confirmed_at = -math.inf  # its last segment
+        self._has_relieved = self._is_leaving = False
+
+    async def join(self, start: Start) -> None:
+        """Begin this run, or go on with it. One that has its verdict is only read."""
+        deadline = _now() + self._settings.wait_s
+        while True:
+            try:
+                await self._join(start)
+                break
+            except OSError as error:
+                if _now() > deadline:
+                    raise SimulatorError(f"the run's store cannot be used: {error}") from error
+            await asyncio.sleep(self._settings.tick_s)
+        await self._survey()
+
+    async def run(self) -> Verdict:
+        """Until the verdict. Raises ``Superseded`` once this writer is fenced or has left.
+
+        An ``OSError`` is the local disk's. A store that does not answer is tried again.
+        """
+        if self.ledger.verdict is not None:
+            return self.ledger.verdict
+        steps = self.log.sync_next, self._publish, self._follow, self._enter, self._look
+        tasks = [asyncio.create_task(self._repeat(step)) for step in steps]
+        try:
+            await next(asyncio.as_completed(tasks))
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        assert self.ledger.verdict is not None
+        return self.ledger.verdict
+
+    def duties(self) -> dict[int, Duty]:
+        duties = {}
+        for number in sorted(self._writer.owns if self._writer.live else ()):
+            island = self.ledger.islands[number]
+            base = island.spans[-1] if island.spans else None
+            last = base and (base.reached.epoch, base.end - 1, base.writer)
+            own_disk = last is not None and self._on_disk.get(number) == last
+            is_wanted = island.successor is not None
+            duties[number] = Duty(
+                island.epoch, base, own_disk, island.helpers, island.orders, is_wanted
+            )
+        return duties
+
+    def is_to_conclude(self) -> bool:
+        """Any host may enter the verdict, but one is enough to merge the outcomes."""
+        return next(self.ledger.live(), None) is self._writer and self.ledger.is_over()
+
+    async def order(self, id: str, make: Callable[[Ledger], tuple[list[int], bytes]]) -> Order:
+        """``make`` checks the order against the ledger, and gives its islands and payload.
+
+        It is asked again whenever another entry comes first. After an ``OSError``, the order may
+        still be entered: give it again with the same id to find out.
+        """
+
+        def next_entry() -> Order | None:
+            if id in self.ledger.orders:
+                return None
+            return Order(self.id, id, *make(self.ledger))
+
+        await read(self._store, self.ledger)
+        await self._append(next_entry)
+        return self.ledger.orders[id]
+
+    async def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
+        """Returns the run's one verdict, which may be another host's.
+
+        The payload was made from the first ``as_of`` entries. None: a later one may bear on it.
+        """
+
+        def next_entry() -> Verdict | None:
+            later = self.ledger.entries[as_of:]
+            is_same = all(isinstance(one, Join | ChangeVoters) for one in later)
+            return Verdict(self.id, payload) if is_same and not self.ledger.verdict else None
+
+        await self._append(next_entry)
+        return self.ledger.verdict
+
+    def leave(self) -> None:
+        """After the last cut. Once all is saved, the writer fences itself, and ``run`` raises."""
+        self._is_leaving = True
+
+    @property
+    def _writer(self) -> Writer:
+        return self.ledger.writers[self.id]
+
+    async def _survey(self) -> None:
+        """Read what earlier starts have left. A damaged segment is as if the power had failed."""
+        for name, value in (await self._spool.load()).items():
+            with suppress(Damaged):
+                segment = decode_segment(name, value)
+                if name.series in self.ledger.writers and isinstance(segment, Segment):
+                    self._spooled[name] = value
+                    for progress in segment.progress:
+                        found = progress.epoch, name.number, name.series
+                        known = self._on_disk.get(progress.island, found)
+                        self._on_disk[progress.island] = max(found, known)
+
+    async def _tidy(self) -> None:
+        """A fenced writer's last segment stays, since it tells what the stores here go on from."""
+        for name in sorted(self._spooled, key=lambda name: name.number):
+            if self.ledger.writers[name.series].end is not None:
+                if Name(name.series, name.number + 1) in self._spooled:
+                    await self._spool.drop(name)
+                del self._spooled[name]
+
+    async def _join(self, start: Start) -> None:
+        ledger, me = self.ledger, self.me
+        await read(self._store, ledger)
+        if not ledger.entries:
+            first = replace(start, voters=await self._store.first_voters())
+            await self._append(lambda: None if ledger.entries else first)
+        theirs, ours = ledger.start.terms, start.terms
+        if differing := [key for key in theirs | ours if theirs.get(key) != ours.get(key)]:
+            raise InputError(f"the store holds another run: it differs in {', '.join(differing)}")
+
+        def next_entry() -> Join | None:
+            if ledger.verdict is not None or self.id in ledger.writers:
+                return None
+            keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
+            return Join(self.id, me, self._settings.capacity, keepers)
+
+        await self._append(next_entry)
+
+    async def _append(self, next_entry: Callable[[], Entry | None]) -> None:
+        """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything."""
+        async with self._appending:
+            while (entry := next_entry()) is not None:
+                self.ledger.check(entry)
+                name = Name(LEDGER, len(self.ledger))
+                value = encode(name, entry)
+                standing = await self._store.create(name, value)
+                _learn(self.ledger, name.number, standing)
+                if standing != value:
+                    await read(self._store, self.ledger)
+
+    async def _append_own(self, next_entry: Callable[[], Entry | None]) -> None:
+        """For the steps of ``run``, which have nothing to add once it is to end."""
+        ledger = self.ledger
+        await self._append(
+            lambda: next_entry() if self._writer.live and not ledger.verdict else None
+        )
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
+        while self.ledger.verdict is None:
+            if not self._writer.live:
+                raise Superseded("this host is no longer part of the run")
+            await step()
+
+    async def _publish(self) -> None:
+        try:
+            await self.log.publish_next()
+            self.trouble = None
+            self._count_answered_time()
+        except OSError as error:
+            self.trouble = error
+            await asyncio.sleep(self._settings.tick_s)
+
+    def _count_answered_time(self) -> None:
+        """Time counts only while this writer's own log grows, and a long gap counts as one tick.
+
+        Else all hosts would fence each other after an outage of the store.
+        """
+        elapsed_s, self._confirmed_at = _now() - self._confirmed_at, _now()
+        is_gap = elapsed_s > self._settings.wait_s / 4
+        self._answered_s += self._settings.tick_s if is_gap else elapsed_s
+
+    async def _follow(self) -> None:
+        """Read the ledger. A writer with nothing to log still shows that it lives."""
+        count = self.log.count
+        await asyncio.sleep(self._settings.tick_s)
+        for island, progress in list(self.log.progress.items()):
+            if not self.ledger.is_current(self.id, progress):
+                del self.log.progress[island]
+        if count == self.log.count == self.log.confirmed and not self._is_leaving:
+            self.log.cut(b"")
+        with suppress(OSError):
+            await read(self._store, self.ledger)
+
+    async def _enter(self) -> None:
+        await asyncio.sleep(self._settings.tick_s)
+        with suppress(OSError):
+            is_saved = self._is_leaving and self.log.confirmed == self.log.count
+            await self._append_own(self._next_entry)
+            if is_saved:
+                await self._fence(self._writer, self.log.count)
+
+    def _next_entry(self) -> Entry | None:
+        ledger, author = self.ledger, self.id
+        if entry := self._next_report():
+            return entry
+        if self._is_leaving:
+            return None
+        if ledger.voters[-1]:
+            wanted = ledger.wanted_voters()
+            if wanted != ledger.voters[-1] and self.me in wanted:
+                return ChangeVoters(author, wanted)
+        if ledger.vacant:
+            has_waited = self._answered_s >= self._settings.wait_s
+            if has_waited or sum(1 for _ in ledger.live()) >= self._settings.hosts:
+                return Takeover(author, placement.place(ledger))
+        elif not self._has_relieved and len(ledger.on_host(self.me.host)) == 1:
+            if moves := placement.relieve(ledger, self._writer):
+                return Takeover(author, moves)
+            self._has_relieved = True
+        return None
+
+    def _next_report(self) -> Entry | None:
+        """Breaks come first, since an island's owner alone may enter them."""
+        ledger, author, reports = self.ledger, self.id, self.log.to_enter
+        while reports:
+            report, progress, end = reports[0]
+            if ledger.is_current(author, progress):
+                for breach in report.breaches:
+                    if breach.promise not in ledger.islands[report.island].breaks:
+                        return Break(author, report.island, *breach)
+                if self._closes(report, progress):
+                    closing = (one for one in reports if one[2] == end and self._closes(*one[:2]))
+                    alike = [new for its, new, _ in closing if its.state == report.state]
+                    return (End if report.state == "ended" else Release)(author, end, alike)
+            reports.popleft()
+        return None
+
+    def _closes(self, report: Report, progress: Progress) -> bool:
+        if report.state == "running" or not self.ledger.is_current(self.id, progress):
+            return False
+        breaks = self.ledger.islands[report.island].breaks
+        is_told = all(breach.promise in breaks for breach in report.breaches)
+        return is_told and (report.state == "stopped" or self.ledger.has_obeyed(progress))
+
+    async def _look(self) -> None:
+        """Take over from this host's earlier starts at once, and from others that stay silent."""
+        earlier = [
+            one for one in self.ledger.on_host(self.me.host) if one.joined < self._writer.joined
+        ]
+        before = ((one.id, one.live) for one in self.ledger.before(self._writer))
+        watched = self._watch.widen(before, self._answered_s)
+        await _each(map(self._succeed, earlier))
+        await self._tidy()
+        await _each(self._look_at(self.ledger.writers[id], pulse) for id, pulse in watched.items())
+        await asyncio.sleep(self._settings.tick_s)
+
+    async def _look_at(self, writer: Writer, pulse: Pulse) -> None:
+        wait_s = self._settings.wait_s
+        try:
+            pulse.see(length := await self._store.length(writer.id, pulse.length or 0))
+            if pulse.silent_s >= wait_s and not await self._fence(writer, length):
+                pulse.see(length + 1)  # the reads were out of date
+        except (NoMajority, Damaged):
+            if pulse.silent_s >= 2 * wait_s:
+                strand = Strand(self.id, writer.id)
+                await self._append_own(lambda: strand if writer.live else None)
+
+    async def _succeed(self, writer: Writer) -> None:
+        """What it has left on this disk is published first, so that it counts."""
+        with suppress(Damaged):  # it is silent too, and so will be stranded
+            length = await self._store.length(writer.id)
+            while writer.end is None:
+                name = Name(writer.id, length)
+                value = self._spooled.get(name)
+                if value is not None and not await is_ended(self._store, writer.id, length):
+                    await self._store.create(name, value)
+                elif await self._fence(writer, length):
+                    return
+                length += 1
+
+    async def _fence(self, writer: Writer, length: int) -> bool:
+        """False if its log is longer."""
+        if (found := await entomb(self._store, writer.id, length)) is None:
+            return False
+        fence = Fence(self.id, writer.id, *found)
+        await self._append_own(lambda: fence if writer.end is None else None)
+        return True
+
+
+async def _each(steps: Iterable[Awaitable[None]]) -> None:
+    """At once. Those for which the store did not answer are taken again at the next look."""
+    for outcome in await asyncio.gather(*steps, return_exceptions=True):
+        if isinstance(outcome, BaseException) and not isinstance(outcome, OSError):
+            raise outcome
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()

@@ -1,0 +1,99 @@
+"""Write-once registers: Paxos for a single value. There is no I/O here.
+
+A proposer has a quorum promise its ballot, and then has one accept either the value of the highest
+ballot that they told of, or else its own. A value that a quorum has accepted is chosen for ever.
+"""
+
+import math
+from collections.abc import Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridsieve.ledger.entries import Voters
+from gridsieve.ledger.store import Count, Name, Voter
+
+Ballot = tuple[Count, str]  # a number, and the proposer's id
+NO_BALLOT: Ballot = (0, "")
+
+
+class Value(Struct, frozen=True, array_like=True):
+    data: bytes
+    voters: Voters  # on this name, so that whoever finds it half accepted can finish the vote
+    next_voters: Voters  # on a log's next segment. The ledger has entries for that.
+
+
+class Register(Struct, frozen=True, array_like=True):
+    promised: Ballot = NO_BALLOT
+    accepted: Ballot = NO_BALLOT
+    value: Value | None = None
+    chosen: bool = False  # whether it is known here that the value is
+
+
+class _Request(Struct, frozen=True, tag=True, array_like=True):
+    run: str  # empty for entry 0, which names the run
+    name: Name
+
+
+class Read(_Request, frozen=True):
+    pass
+
+
+class Prepare(_Request, frozen=True):
+    ballot: Ballot
+
+
+class Accept(_Request, frozen=True):
+    ballot: Ballot
+    value: Value
+
+
+class Commit(_Request, frozen=True):
+    """The value of this ballot is chosen."""
+
+    ballot: Ballot
+
+
+class Copy(_Request, frozen=True):
+    chosen: Value
+
+
+Request = Read | Prepare | Accept | Commit | Copy
+
+
+class Reply(Struct, frozen=True, array_like=True):
+    voter: Voter  # who answers at that host now
+    register: Register
+    ledger_age_s: float = math.inf  # how long ago the voters had no entry that this host lacks
+
+
+def vote(register: Register, request: Request) -> Register:
+    """The acceptor. If the register changes, it must be synced before anybody hears of it."""
+    if register.chosen:
+        return register
+    match request:
+        case Prepare() if request.ballot > register.promised:
+            return replace(register, promised=request.ballot)
+        case Accept() if request.ballot >= register.promised:
+            return Register(request.ballot, request.ballot, request.value)
+        case Commit() if register.value is not None and register.accepted >= request.ballot:
+            return replace(register, chosen=True)
+        case Copy():
+            return replace(register, value=request.chosen, chosen=True)
+    return register
+
+
+def is_quorum(voters: list[Voter], answering: Mapping[str, Voter]) -> bool:
+    """``answering`` has, by host, who has agreed there.
+
+    A host that has restarted may have an old copy of its disk, and cannot know. So it takes a
+    majority that have not restarted since they became voters, or else every host. Then a host with
+    a new disk is the operator's word that its old one is gone, and half of the disks must remain.
+    """
+    unbroken = sum(answering.get(voter.host) == voter for voter in voters)
+    if 2 * unbroken > len(voters):
+        return True
+    if not all(voter.host in answering for voter in voters):
+        return False
+    disks = sum(voter.disk in ("", answering[voter.host].disk) for voter in voters)
+    return 2 * disks >= len(voters)

@@ -1,0 +1,93 @@
+"""What the protocol asks of a store: the first value of a name stands for ever."""
+
+import re
+from abc import ABC, abstractmethod
+from typing import Annotated, Final
+
+from msgspec import Meta, Struct
+
+from gridsieve.errors import InputError
+
+LEDGER: Final = "ledger"
+LARGEST_ENTRY: Final = 16 << 20
+LARGEST_SEGMENT: Final = 128 << 20
+_ID = "[0-9a-f]{16}"
+_SERIES = re.compile(f"{LEDGER}|{_ID}")
+_NUMBERS = range(1 << 48)
+
+WriterId = Annotated[str, Meta(pattern=rf"\A{_ID}\Z")]
+Count = Annotated[int, Meta(ge=0, lt=_NUMBERS.stop)]
+
+
+class Damaged(InputError):
+    """What a store holds under a name is nothing that a writer of this run can have put there."""
+
+
+class NoMajority(ConnectionError):
+    """Too few of the disks that decide a name answer. They may be gone for good."""
+
+
+class Name(Struct, frozen=True, array_like=True):
+    """A place in the ledger, or in a writer's log. No other name can be spelled."""
+
+    series: str  # ``LEDGER``, or a writer's id
+    number: int
+
+    def __post_init__(self) -> None:
+        if not _SERIES.fullmatch(self.series) or self.number not in _NUMBERS:
+            raise ValueError(f"{self.series[:40]!r} and {self.number} are no name in a store")
+
+    def __str__(self) -> str:
+        return f"{self.series}/{self.number}"
+
+    def check_size(self, size: int) -> None:
+        limit = LARGEST_ENTRY if self.series == LEDGER else LARGEST_SEGMENT
+        if size > limit:
+            raise Damaged(f"{self} has {size} bytes, which is over the limit of {limit >> 20} MiB")
+
+
+class Voter(Struct, frozen=True, array_like=True):
+    """One start of a host on one disk."""
+
+    host: str
+    disk: str
+    start: str  # it outlasts a writer that is fenced, so that the host keeps its vote
+
+
+class Store(ABC):
+    """A store that does not answer raises ``OSError``. A create may then take effect at any time.
+
+    A series has no holes: a number is created only once the one before it is there.
+    """
+
+    @abstractmethod
+    async def create(self, name: Name, value: bytes) -> bytes:
+        """Give the name this value unless it has one. Returns the value that stands, durably."""
+
+    @abstractmethod
+    async def get(self, name: Name) -> bytes | None:
+        """The value that stands. None may be out of date, so only ``create`` decides anything."""
+
+    async def has(self, name: Name) -> bool:
+        """As ``get``, for watching a log. What it finds need not be durable yet."""
+        return await self.get(name) is not None
+
+    async def fetch(self, name: Name) -> bytes:
+        """The value of a name that is known to have one."""
+        if (value := await self.get(name)) is None:
+            raise FileNotFoundError(f"the store does not show {name}")
+        return value
+
+    async def first_voters(self) -> list[Voter]:
+        """For a new run. A store that the hosts share needs none."""
+        return []
+
+    async def length(self, series: str, known: int = 0) -> int:
+        """At least so many numbers are taken. It needs about 2 log2 looks of what is new."""
+        step = 1
+        while await self.has(Name(series, known + step - 1)):
+            known, step = known + step, step * 2
+        while step := step // 2:
+            if await self.has(Name(series, known + step - 1)):
+                known += step
+        return known

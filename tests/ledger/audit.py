@@ -1,0 +1,185 @@
+"""The protocol's invariants, checked against what the simulation saw its hosts do and be told."""
+
+from collections import Counter, defaultdict
+
+from msgspec import msgpack
+from simulated_launcher import ROUND_S, orders_of, outcome, replay, rounds_of
+from virtual_time import now
+
+from gridsieve.ledger import entries
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import LEDGER, Name, Store
+
+LAG_S = 2.0
+OVERHEAD_BYTES = 150  # of a segment, at most
+
+
+class Violation(Exception):
+    def __init__(self, invariant, detail=""):
+        super().__init__(f"{invariant}: {detail}")
+        self.invariant = invariant
+
+
+class Audit(Store):
+    """As a store, it holds every value that any host was ever told."""
+
+    def __init__(self, world):
+        self.world = world
+        self.values = {}
+        self.tombstones = defaultdict(set)  # by name: who has tried to put one there
+        self.announced = {}  # by writer and island: the steps that it has known to be confirmed
+        self.orders = []  # that were confirmed
+        self.verdict = None
+
+    async def create(self, name, value):
+        raise NotImplementedError
+
+    async def get(self, name):
+        return self.values.get(name)
+
+    def require(self, holds, invariant, detail=""):
+        if not holds:
+            self.world.fail(Violation(invariant, detail))
+
+    def proposed(self, process, name, value):
+        if name.series == LEDGER:
+            return
+        if value == entries.encode(name, entries.Tombstone()):
+            self.tombstones[name].add(process)
+        else:
+            is_synced = name.number < self.world.starts[name.series].synced[name.series]
+            self.require(is_synced, "synced locally first", name)
+
+    def answered(self, name, value):
+        if value is None:
+            return None
+        is_new = name not in self.values
+        self.require(self.values.setdefault(name, value) == value, "one value", name)
+        if is_new and self._is_tombstone(name) and self.world.is_shared:
+            fenced = self.world.starts[name.series]
+            is_fair = fenced.was_disturbed or fenced.host in {p.host for p in self.tombstones[name]}
+            self.require(is_fair, "no sound writer is fenced", name)
+        return value
+
+    def concluded(self, verdict):
+        self.verdict = self.verdict or verdict
+        self.require(verdict == self.verdict, "one verdict")
+
+    def paced(self, launcher, has_room):
+        log, bound = launcher.member.log, self.world.backlog_bytes
+        backlog = [cut for cut in launcher.cuts[-60:] if cut[0] >= log.confirmed]
+        lag_s = max(
+            (
+                now() - at
+                for n, at, *_ in backlog
+                if n >= launcher.process.synced[launcher.member.id]
+            ),
+            default=0,
+        )
+        size = sum(cut[2] for cut in backlog)
+        if has_room:
+            self.require(lag_s < LAG_S, "time waits for the disk", lag_s)
+            self.require(size <= bound, "the backlog is bounded", size)
+        elif log.synced == log.count and len(backlog) < 60:
+            most = size + OVERHEAD_BYTES * (log.count - log.confirmed)
+            self.require(most >= bound, "no round waits for the store", size)
+
+    def restored(self, process, island, duty, logged, steps):
+        self.require(steps[: len(logged)] == logged, "void rounds do not count", "stores differ")
+        if duty.base is None:
+            return
+        former, last = self.world.starts[duty.base.writer], Name(duty.base.writer, duty.base.end)
+        cuts = self.world.launchers[last.series].cuts
+        void = [
+            cut[3][island]
+            for cut in cuts
+            if last.number <= cut[0] < former.synced[last.series] and island in cut[3]
+        ]
+        if not process.disk.went_back:
+            is_used = any(len(logged) < len(one) and steps[: len(one)] == one for one in void)
+            self.require(not is_used, "void rounds do not count", "their stores were used")
+        # Only this start has fenced the one before it on this disk, which ran the island to then.
+        is_unfenced = (
+            self.tombstones[last] == {process} and duty.epoch == duty.base.reached.epoch + 1
+        )
+        if is_unfenced and former.disk is process.disk:
+            kept = process.disk.stores[island]
+            self.require(steps == kept, "no store is rolled back", f"island {island}")
+
+    def check_copies(self, names):
+        """Some time after a failure, the hosts' disks could withstand the next."""
+        copies = Counter(
+            name
+            for disk in self.world.disks.values()
+            for (_, name), register in disk.registers.items()
+            if register.value is not None
+        )
+        least = min(3, len(self.world.hosts))
+        few = [name for name in names if copies[name] < least and not self._is_tombstone(name)]
+        self.require(not few or self.verdict, "lost copies are made again", few[:3])
+
+    async def at_the_end(self):
+        ledger, fenced = Ledger(), set()
+        while value := self.values.get(Name(LEDGER, len(ledger))):
+            entry = entries.decode_entry(len(ledger), value)
+            self.require(entry.author not in fenced, "a fenced writer confirms nothing", entry)
+            if isinstance(entry, entries.Fence | entries.Strand):
+                fenced.add(entry.writer)
+            if isinstance(entry, entries.Order):
+                is_checked = msgpack.decode(entry.payload)[1] == len(ledger.orders)
+                self.require(is_checked, "an order is checked against all before it", entry)
+            ledger.apply(entry)
+        for id, writer in ledger.writers.items():
+            if writer.end is not None and id in self.world.launchers:
+                confirmed = self.world.launchers[id].member.log.confirmed
+                self.require(confirmed <= writer.end, "a fenced writer confirms nothing", id)
+        if self.verdict is not None:
+            is_same = self.verdict.payload == await outcome(self, ledger)
+            self.require(is_same, "the verdict follows from the ledger")
+        for number, island in enumerate(ledger.islands):
+            self.require(all(map(ledger.is_live, island.helpers)), "helpers are live")
+            await self._check_island(number, island)
+            if self.verdict is not None and not self.world.may_lose_islands:
+                self.require(island.ended, "every round runs", f"island {number} is lost")
+        return ledger
+
+    async def _check_island(self, number, island):
+        steps, counted = (), []
+        for span in island.spans:
+            if not all(Name(span.writer, one) in self.values for one in span.segments):
+                self.require(False, "void rounds do not count", "a segment is not in the store")
+                return
+            first = await replay(
+                self, number, span._replace(end=span.segments[0] + 1), span.segments[0]
+            )
+            self.require(first[: len(steps)] == steps, "one owner for each round", span)
+            steps = await replay(self, number, span, span.segments[0])
+            is_whole = steps == await replay(self, number, span, span.reached.checkpoint)
+            self.require(is_whole, "a checkpoint restores the island", span)
+            counted += rounds_of(steps[len(first) :])
+            self.require(rounds_of(steps[len(first) :]) == [*span.rounds], "every round runs", span)
+        gaps = island.gaps()
+        named = sorted(counted + [round for gap in gaps for round in gap])
+        self.require(named == rounds_of(steps) == [*range(len(named))], "every round runs", named)
+        self.require(
+            all(len(gap) * ROUND_S <= LAG_S + ROUND_S for gap in gaps), "a gap is short", gaps
+        )
+        if not island.ended:
+            return
+        is_stopped = any(msgpack.decode(order.payload)[0] for order in island.orders)
+        self.require(is_stopped or len(named) == self.world.rounds, "every round runs", len(named))
+        confirmed = {order.id for order in self.orders if number in order.islands}
+        obeyed = orders_of(steps)
+        is_once = confirmed <= set(obeyed) and len(set(obeyed)) == len(obeyed)
+        self.require(is_once, "each order is obeyed once", (confirmed, obeyed))
+        for (_, its_island), shown in self.announced.items():
+            if its_island == number:
+                self.require(steps[: len(shown)] == shown, "what was announced counts", shown[-1:])
+        for shown in island.breaks.values():
+            step = tuple(msgpack.decode(shown.payload))
+            self.require(step in steps, "what was announced counts", shown)
+
+    def _is_tombstone(self, name):
+        return name in self.tombstones and self.values[name] == entries.encode(
+            name, entries.Tombstone()
+        )
