@@ -234,3 +234,33 @@ def test_pv_gives_only_what_its_own_section_can_take(tmp_path):
     plant = run(scenario, tmp_path).frame("plant").query("round == 299").set_index("node")
     assert (50 * plant.share * plant.voltage)["i/c"] == pytest.approx(0.85 * 10, rel=0.01)
     assert plant.voltage.max() < 1.02
+
+
+@pytest.mark.parametrize("dynamics", [False, True])
+def test_the_balance_agrees_with_the_lines_the_charge_and_the_sun(tmp_path, dynamics):
+    battery = {"capacity_kwh": 40, "round_trip_efficiency": 0.81}
+    pump = SHED | {"load_kw": 12, "load_ohm": 30, "load_a": 10}
+    away = {"at": 400, "until": 500, "do": "trip", "nodes": ["i/a", "i/b"]}
+    sun, grid = [0, 50, 50, 20, 0, 10], {"min_kw": -2, "generation_kw": 1}
+    built = site(
+        battery, grid, {"mppt": True}, pump, [away], sun, converters={"dynamics": dynamics}
+    )
+    done = run(built, tmp_path)
+    energy, (island,) = done.verdict.islands[0].energy, built.islands
+    found, volts = energy.balance, 380 * by_round(done, "plant", "voltage")
+    volts["i/x"] = 380 * by_round(done, "buses", "voltage")["i/x"]
+    watts = sum(
+        ((volts[f"i/{line.start}"] - volts[f"i/{line.end}"]) ** 2 / ohm).sum()
+        for line, ohm in zip(island.lines, true_ohms(built, island), strict=True)
+    )
+    came = found.pv_available + found.generated + found.imported + found.discharged
+    room = 5e-3 if dynamics else 1e-5  # the capacitors feed the load as the grid collapses
+    assert found.line_losses == pytest.approx(watts / 1000 * ROUND_HOURS, abs=room * came)
+    assert found.pv_available == pytest.approx(sum(sun)) and found.pv_curtailed > 5
+    assert found.charged - found.discharged == pytest.approx(
+        40 * (energy.converters["i/a"].soc - 0.5), abs=0.01
+    )
+    lost = found.pv_curtailed + found.battery_losses + found.line_losses
+    assert came == pytest.approx(found.served + found.exported + found.charged + lost)
+    assert min(found.exported, found.battery_losses, found.generated, *energy.unserved_kwh.values())
+    assert "PV curtailed" in done.report().read_text()

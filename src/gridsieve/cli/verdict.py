@@ -160,6 +160,13 @@ def _lists(verdict: Verdict) -> Iterator[str]:
         for incident in summary.gravest_incidents(verdict)
     ]
     astray = [f"{node}, {words.off_share(one)}" for node, one in summary.off_the_share(verdict)]
+    balances = [
+        f"{island.name}, {side.lower()}: "
+        + ", ".join(f"{name} {words.kwh(kwh)}" for name, kwh in own.items())
+        for island in verdict.islands
+        if island.energy and island.energy.balance
+        for side, own in summary.balance(island.energy.balance).items()
+    ]
     departures = [
         f"{island.name}, {', '.join(left.promises)}, rounds {left.start} to {left.until - 1}: "
         + left.words
@@ -175,6 +182,7 @@ def _lists(verdict: Verdict) -> Iterator[str]:
     }
     for title, lines in (
         ("Liars:", liars),
+        ("Energy:", balances),
         ("Split:", [words.split(one) for island in verdict.islands for one in island.splits]),
         ("Dead, with no source:", [words.dead(*one) for one in verdict.dead_sections()]),
         ("Incidents:", incidents),

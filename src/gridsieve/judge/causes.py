@@ -84,7 +84,7 @@ def _step(chunk: Chunk) -> Array:
     jolts = [
         at
         for hit in chunk.setting.case.hits
-        if hit.event.do in ("trip", "line") or hit.event.traits.moves_converter
+        if hit.event.do in ("trip", "line", "restore") or hit.event.traits.moves_converter
         for at in (hit.start, hit.until)
     ]
     jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)

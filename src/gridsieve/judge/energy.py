@@ -6,22 +6,27 @@ from operator import add
 import numpy as np
 
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.equipment import equipped
 from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEAR_LIMIT, Array
-from gridsieve.judge.verdict import ConverterEnergy, Energy
-from gridsieve.scenario.equipment import round_hours
+from gridsieve.judge.verdict import Balance, ConverterEnergy, Energy
+from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.equipment import ROUND_TRIP_EFFICIENCY, most_share, round_hours
 
 OFF_SHARE = 0.03  # from the common share, beyond what the ammeters' errors explain
 OFF_ROUNDS = 100  # in a row, before that counts
 _PARTS = 1e6  # of a kilowatt. Sums of whole numbers do not depend on the chunks' lengths.
 _MOST_KW = 1e7
+_FADES = 1.3, 1.5  # the voltages between which generation fades away
 
 
 class EnergyMeter:
     def __init__(self, setting: Setting) -> None:
         self._setting, self._grid = setting, setting.grid
         self._count = int(setting.grid.is_converter.sum())
+        island = setting.case.island
+        self._has_balance = bool(island.equipped_buses) and not island.plant
         self._sums: dict[str, list[int]] = {}
         self._soc, self._least_soc = np.full((2, self._count), np.nan)
 
@@ -36,12 +41,46 @@ class EnergyMeter:
             found["unserved"] = lacking_kw
         if (off := self._off_share(chunk)).any():
             found |= {"off_rounds": off != 0, "off": off * kw_per_share}
+        if self._has_balance:
+            found |= self._balance_kw(chunk)
         for name, values in found.items():
             more = in_parts(values, known).sum(axis=0).tolist()
             self._sums[name] = list(map(add, more, self._sums.get(name, [0] * len(more))))
         if chunk.equipment and known.any():
             soc = chunk.equipment["soc"][new, :count][known[:, 0]]
             self._soc, self._least_soc = soc[-1], np.fmin(self._least_soc, soc.min(axis=0))
+
+    def _balance_kw(self, chunk: Chunk) -> dict[str, Array]:
+        new, count = chunk.new, self._count
+        now = equipped(chunk.stated, chunk.equipment) if chunk.equipment else chunk.stated
+        net_kw = (chunk.bus_voltage * drawn(now, chunk.bus_voltage))[new]
+        sun = chunk.stated.max_share[new, :count].clip(0, most_share(self._setting.case.settings))
+        return {
+            "served": net_kw.clip(0).sum(axis=1, keepdims=True),
+            "generated": (-net_kw).clip(0).sum(axis=1, keepdims=True),
+            "sun": sun * self._grid.rating_kw[:count],
+        }
+
+    def _balance(self, found: list[ConverterEnergy], sums: dict[str, list[float]]) -> Balance:
+        """The lines lose whatever the converters give beyond the buses' own loads."""
+        kwh = dict.fromkeys(Balance.__struct_fields__, 0.0)
+        kwh["served"], kwh["generated"] = sums["served"][0], sums["generated"][0]
+        kwh["line_losses"] = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
+        converters = self._setting.case.island.converters
+        for bus, one, sun in zip(converters, found, sums["sun"], strict=True):
+            if bus.mppt:
+                kwh["pv_available"] += max(sun, one.net_kwh)
+                kwh["pv_curtailed"] += max(sun - one.net_kwh, 0.0)
+            elif bus.capacity_kwh:
+                one_way = math.sqrt(bus.round_trip_efficiency or ROUND_TRIP_EFFICIENCY)
+                discharged, charged = one.given_kwh / one_way, one.taken_kwh * one_way
+                kwh["discharged"] += discharged
+                kwh["charged"] += charged
+                kwh["battery_losses"] += discharged - charged - one.net_kwh
+            else:
+                kwh["imported"] += one.given_kwh
+                kwh["exported"] += one.taken_kwh
+        return Balance(**{name: float(f"{amount:.7g}") for name, amount in kwh.items()})
 
     def _off_share(self, chunk: Chunk) -> Array:
         """By new round: how far each converter has lastingly been from the others, or 0.
@@ -79,12 +118,15 @@ class EnergyMeter:
             [None if np.isnan(soc) else round(soc, 6) for soc in own.tolist()]
             for own in (self._soc, self._least_soc)
         ]
-        rows = map(ConverterEnergy, *map(summed, ("given", "taken", "off", "off_rounds")), *socs)
+        columns = map(summed, ("given", "taken", "off", "off_rounds"))
+        rows = list(map(ConverterEnergy, *columns, *socs))
+        sums = {name: summed(name) for name in ("served", "generated", "sun")}
         unserved = zip(self._grid.names, summed("unserved", len(self._grid.names)), strict=True)
         return Energy(
             hours=summed("rounds")[0],
             converters=dict(zip(self._grid.names, rows, strict=False)),
             unserved_kwh={bus: kwh for bus, kwh in unserved if kwh},
+            balance=self._balance(rows, sums) if self._has_balance else None,
         )
 
 
@@ -94,6 +136,17 @@ def in_parts(kw: Array, known: Array) -> Array:
 
 def in_kwh(parts: int, round_hours: float) -> float:
     return float(f"{parts * round_hours / _PARTS:.7g}")
+
+
+def drawn(now: Conditions, voltage: Array) -> Array:
+    """By round and bus: the current of its loads less its generation, in kW at nominal voltage."""
+    power, current = now.power_kw, now.current_kw
+    low = np.minimum(voltage / LOWEST_VOLTAGE, 1)  # below that, all loads are resistors
+    loads = (power.clip(0) / voltage.clip(LOWEST_VOLTAGE) + current.clip(0)) * low
+    given = power.clip(max=0) / voltage.clip(LOWEST_VOLTAGE, _FADES[0]) + current.clip(max=0)
+    return np.asarray(
+        loads + given * np.interp(voltage, _FADES, (1, 0)) + now.resistance_kw * voltage
+    )
 
 
 def unserved_kw(chunk: Chunk) -> Array | None:

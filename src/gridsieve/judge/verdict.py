@@ -152,12 +152,28 @@ class ConverterEnergy(Struct, omit_defaults=True):
         return self.given_kwh - self.taken_kwh
 
 
-class Energy(Struct, kw_only=True):
+class Balance(Struct, kw_only=True):
+    """In kWh. What comes in, from ``pv_available`` to ``discharged``, equals what goes out."""
+
+    pv_available: float  # at the converters with MPPT
+    generated: float  # at the buses that gave more than they drew
+    imported: float  # through the converters without a battery or MPPT
+    discharged: float  # from within the batteries
+    served: float  # at the other buses
+    pv_curtailed: float
+    exported: float
+    charged: float
+    battery_losses: float
+    line_losses: float
+
+
+class Energy(Struct, kw_only=True, omit_defaults=True):
     """Of the rounds that the plant recorded, in the time of the island's profiles."""
 
     hours: float
     converters: dict[str, ConverterEnergy]  # by full name, hijacked ones too
     unserved_kwh: dict[str, float]  # by bus, where there was any
+    balance: Balance | None = None  # of a built-in plant with a battery, MPPT or a relay
 
 
 class Section(Struct):

@@ -169,7 +169,7 @@ def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> No
         bus = next((bus for bus in island.buses if bus.name == name), None)
         if bus is None:
             raise here.unknown("node", node, island.points)
-        if bus.rating_kw is None and not event.kind.any_bus:
+        if bus.rating_kw is None and not (event.kind.any_bus or event.lines):
             raise here.error(f"{node!r} has no converter, so only a load or line event can name it")
         if event.sensor == "line" and not island.lines:
             raise here.error(f"{node!r} has no line, and so no line sensor")
@@ -203,6 +203,26 @@ def check_reinstatements(events: list[Event], place: Place) -> None:
                     f"{min(both)!r} is still hijacked in round {order.at}; "
                     f"give event[{other}] an until of {order.at} or less"
                 )
+
+
+def check_restorable(order: Event, events: list[Event], place: Place) -> None:
+    """Refuse a `restore` of what no earlier event has changed for good."""
+    endless = [e for e in events if e.kind.moves_grid and e.kind.lasts and e.until is None]
+    earlier = [event for event in endless if event.at <= order.at]
+    held = {node for event in earlier for node in event.nodes}
+    opened = {frozenset(ends) for event in earlier for ends in event.lines}
+    for node in (node for node in order.nodes if node not in held):
+        raise (place / "nodes").error(f"{node!r} has no trip or limit without an until to end")
+    for a, b in (ends for ends in order.lines if frozenset(ends) not in opened):
+        raise (place / "lines").error(f"no event without an until has opened {a!r} to {b!r}")
+
+
+def opened_at_start(lines: list[tuple[str, str]], events: list[Event]) -> list[Event]:
+    """For the tables' open switches. A `line` event in round 0 says itself how long one is open."""
+    first = (event for event in events if event.at == 0 and event.do == "line")
+    stated = {frozenset(ends) for event in first for ends in event.lines}
+    rest = [ends for ends in lines if frozenset(ends) not in stated]
+    return [Event(at=0, do="line", lines=rest)] if rest else []
 
 
 def fitting(events: list[Event], rounds: int) -> list[Event]:

@@ -5,7 +5,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import structs
 
@@ -40,19 +40,29 @@ class Fleet(Mapping[str, Island]):
         return len(self._islands)
 
 
+class Plan(NamedTuple):
+    islands: dict[str, Recipe | Island]  # written out, or as the recipe to generate it from
+    idle: dict[str, set[str]]  # by island, the buses that a table has out of service
+    opened: list[tuple[str, str]]  # the full names of the ends of lines that a table has open
+
+
 def plan(
-    tables: list[dict[str, Any]], base: Path, place: Place, notify: Callable[[str], None]
-) -> tuple[dict[str, Recipe | Island], dict[str, set[str]]]:
-    """Each island by name: written out, or as the recipe to generate it from. And by the same
-    names, the buses that a table has out of service."""
+    tables: list[dict[str, Any]],
+    base: Path,
+    place: Place,
+    notify: Callable[[str], None],
+    switched: list[tuple[str, str]],
+) -> Plan:
+    """``switched`` are the lines that events name."""
     if not tables:
         raise place.error("a scenario needs at least one [[island]]")
     planned: dict[str, Recipe | Island] = {}
     idle: dict[str, set[str]] = {}
+    opened: list[tuple[str, str]] = []
     controllers = 0
     for number, table in enumerate(tables):
         here = place / number
-        recipe, written, left_out = _read(table, base, here, notify)
+        recipe, written, left_out, breakers = _read(table, base, here, notify, switched)
         size = written.size if written else recipe.controllers
         controllers += size * (recipe.count or 1)
         (here / "count").at_most(controllers, limits.CONTROLLERS, "controllers in all")
@@ -63,12 +73,17 @@ def plan(
                 raise (here / "name").error(f"duplicate island name {name!r}")
             planned[name] = structs.replace(written, name=name) if written else recipe
             idle[name] = left_out
-    return planned, idle
+            opened += [(f"{name}/{line.start}", f"{name}/{line.end}") for line in breakers]
+    return Plan(planned, idle, opened)
 
 
 def _read(
-    table: dict[str, Any], base: Path, place: Place, notify: Callable[[str], None]
-) -> tuple[Recipe, Island | None, set[str]]:
+    table: dict[str, Any],
+    base: Path,
+    place: Place,
+    notify: Callable[[str], None],
+    switched: list[tuple[str, str]],
+) -> tuple[Recipe, Island | None, set[str], list[Line]]:
     for key in table:
         (place / key).choose("key", key, KEYS)
     lists = {key: table[key] for key in _WRITTEN_KEYS if key in table}
@@ -78,7 +93,7 @@ def _read(
         raise (place / "policy").error("missing; an island's options are for a policy of its own")
     if not lists:
         recipe.check(place)
-        return recipe, None, set()
+        return recipe, None, set(), []
     if "buses" not in lists:
         raise (place / "buses").error(f"missing; an island with {next(iter(lists))} needs buses")
     for key in table:
@@ -96,7 +111,10 @@ def _read(
     (place / "buses").at_most(len(buses), limits.BUSES_PER_ISLAND, "buses")
     names = {bus.name for bus in buses}
     if files and "lines" in filed:
-        lines = files.lines(lists["lines"], names)
+        copies = {f"{recipe.name}-{copy}" for copy in range(recipe.count or 0)} or {recipe.name}
+        own = (ends for ends in switched if ends[0].partition("/")[0] in copies)
+        named = {frozenset(end.partition("/")[2] for end in ends) for ends in own}
+        lines = files.lines(lists["lines"], names, named)
     else:
         lines = (place / "lines").convert(lists.get("lines", []), list[Line])
     meters = (place / "meters").convert(lists.get("meters", []), list[Meter])
@@ -121,7 +139,7 @@ def _read(
     )
     idle = files.idle if files else set()
     check(island, place, files.places if files else None, idle)
-    return recipe, island, idle
+    return recipe, island, idle, files.breakers if files else []
 
 
 def _is_file(given: object) -> bool:

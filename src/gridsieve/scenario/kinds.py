@@ -69,6 +69,7 @@ KINDS: Final = {
     "limit": Kind("plant", ("until", "min_kw", "max_kw"), ends_quiet=False),
     "trip": Kind("plant", ("until",)),
     "line": Kind("plant", ("until",), names=("lines",), any_bus=True),
+    "restore": Kind("plant", (), names=("nodes", "lines")),
     "crash": Kind("process", ("until", "disk")),
     "pause": Kind("process", ("until",)),
     "cut": Kind("network", ("until", "one_way")),

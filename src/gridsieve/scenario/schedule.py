@@ -129,6 +129,7 @@ class Schedule:
         self.max_share = self._rating[:]
         self.trips = vec[i64]([0] * len(converters))  # how many events hold each converter off
         self.openings = vec[i64]([0] * len(island.lines))  # and each line open
+        self._endless_trips, self._endless_openings = self.trips[:], self.openings[:]  # of those
         self.rewirings: i64 = 0  # grows whenever a line opens or closes
         for converter in range(len(converters)):
             self._write_limits(converter)
@@ -198,9 +199,14 @@ class Schedule:
         return [self._place[name] for name in names if name in self._place]
 
     def _switch(self, number: int, event: Event, on: bool) -> None:
+        if event.do == "restore":
+            self._restore(event)
+            return
+        endless = 1 if event.until is None else 0
         for ends in event.lines:
             for line in self._lines.get(frozenset(ends), []):
                 self.openings[line] += 1 if on else -1
+                self._endless_openings[line] += endless
                 self.rewirings += 1
         for bus in self._buses(event.nodes):
             if event.scale is not None:
@@ -208,6 +214,7 @@ class Schedule:
                 continue
             if event.do == "trip":
                 self.trips[bus] += 1 if on else -1
+                self._endless_trips[bus] += endless
             for limit, kw in (
                 (self._floors[bus], event.min_kw),
                 (self._ceilings[bus], event.max_kw),
@@ -216,6 +223,22 @@ class Schedule:
                     limit.events[number] = (event.at, kw)
                 else:
                     limit.events.pop(number, None)
+            self._write_limits(bus)
+
+    def _restore(self, event: Event) -> None:
+        """End the openings, trips and limits there that have no end of their own."""
+        for ends in event.lines:
+            for line in self._lines.get(frozenset(ends), []):
+                self.openings[line] -= self._endless_openings[line]
+                self._endless_openings[line] = 0
+                self.rewirings += 1
+        for bus in self._buses(event.nodes):
+            self.trips[bus] -= self._endless_trips[bus]
+            self._endless_trips[bus] = 0
+            for limit in (self._floors[bus], self._ceilings[bus]):
+                for number in list(limit.events):
+                    if self._events[number].until is None:
+                        del limit.events[number]
             self._write_limits(bus)
 
     def _follow(self, cursor: _Cursor) -> None:

@@ -26,6 +26,7 @@ from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
+from gridsieve.scenario.kinds import KINDS as EVENT_KINDS
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system import folders
 
@@ -75,7 +76,7 @@ class ArchivedHit(msgspec.Struct):
     def words(self) -> str:
         when = f"from round {self.round} until {self.until}"
         if self.until is None:
-            when = f"{'in' if self.do in ('load', 'reinstate') else 'from'} round {self.round}"
+            when = f"{'from' if EVENT_KINDS[self.do].lasts else 'in'} round {self.round}"
         lie = "" if self.first_lie is None else f", first lie in round {self.first_lie}"
         return f"{self.what} {when}{lie}"
 
@@ -144,6 +145,24 @@ def hijacked_spans(hits: Iterable[ArchivedHit]) -> list[range]:
         elif hit.do == "reinstate" and is_open:
             spans[-1] = range(spans[-1].start, hit.round)
     return spans
+
+
+def end_at_restores(bus: str, hits: list[ArchivedHit], events: Sequence[Event]) -> None:
+    """Give each of a bus's hits the end that a `restore` put to it. They are in order of time."""
+
+    def parts(hit: ArchivedHit) -> set[frozenset[str]]:
+        """Its lines at this bus, or else the bus's converter."""
+        lines = events[hit.event].lines if 0 <= hit.event < len(events) else []
+        return {frozenset(ends) for ends in lines if bus in ends} or {frozenset([bus])}
+
+    orders = [hit for hit in hits if hit.do == "restore"]
+    for hit in hits if orders else ():
+        if hit.do in ("trip", "limit", "line") and hit.until is None:
+            left = parts(hit)
+            for order in (order for order in orders if order.round > hit.round):
+                if not (left := left - parts(order)):
+                    hit.until = order.round
+                    break
 
 
 def as_hits(faults: list[measured.FaultSpan]) -> dict[str, list[ArchivedHit]]:
@@ -256,7 +275,10 @@ class Archive:
                 fields = number, *rest, what.get(number, "an unknown event")
                 named = dict(zip(ArchivedHit.__struct_fields__, fields, strict=True))
                 hits[node].append(msgspec.convert(named, ArchivedHit))
-        return {node: sorted(own, key=lambda hit: hit.round) for node, own in hits.items()}
+        for node, own in hits.items():
+            own.sort(key=lambda hit: hit.round)
+            end_at_restores(node, own, self.scenario.events)
+        return dict(hits)
 
 
 class Sent(NamedTuple):

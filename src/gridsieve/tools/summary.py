@@ -3,7 +3,15 @@
 from typing import NamedTuple
 
 from gridsieve.judge import words
-from gridsieve.judge.verdict import ConverterEnergy, Incident, IslandVerdict, Liar, Margin, Verdict
+from gridsieve.judge.verdict import (
+    Balance,
+    ConverterEnergy,
+    Incident,
+    IslandVerdict,
+    Liar,
+    Margin,
+    Verdict,
+)
 from gridsieve.tools.grammar import counted
 
 
@@ -88,6 +96,8 @@ def left_out(verdict: Verdict) -> str:
         parts.append("the rounds that were thinned for the budget of disk")
     if verdict.hosts_lost or not all(gap.thinned for gap in gaps):
         parts.append("the rounds that a plant did not run or record")
+    if verdict.dead_sections():
+        parts.append("the voltages of dead sections")
     if verdict.islands_not_run:
         parts.append(f"{counted(len(verdict.islands_not_run), 'island')} that never ran")
     return ", and ".join(parts)
@@ -134,6 +144,27 @@ def off_the_share(verdict: Verdict) -> list[tuple[str, ConverterEnergy]]:
     ]
     off = [one for one in found if one[1].off_share_hours]
     return sorted(off, key=lambda one: -abs(one[1].off_share_kwh))
+
+
+def balance(found: Balance) -> dict[str, dict[str, float]]:
+    """What came in and what went out, by its name, wherever there was any."""
+    sides = {
+        "In": {
+            "PV available": found.pv_available,
+            "other generation": found.generated,
+            "imported or from gensets": found.imported,
+            "drawn from batteries": found.discharged,
+        },
+        "Out": {
+            "served": found.served,
+            "PV curtailed": found.pv_curtailed,
+            "exported": found.exported,
+            "stored in batteries": found.charged,
+            "lost in batteries": found.battery_losses,
+            "lost in lines": found.line_losses,
+        },
+    }
+    return {side: {name: kwh for name, kwh in own.items() if kwh} for side, own in sides.items()}
 
 
 def unserved_kwh(verdict: Verdict) -> float:

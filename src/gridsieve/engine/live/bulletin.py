@@ -27,7 +27,7 @@ _KINDS: Final[dict[type[Observation], tuple[str, int]]] = {
     seen.MissedBeats: ("silence", TIMELY_ROUNDS + 1),
 }
 OBSERVED_KINDS: Final = [*(kind for kind, _ in _KINDS.values()), "restart"]
-PLANNED_KINDS: Final = [do for do in KINDS if do not in ("load", "limit", "reinstate")]
+PLANNED_KINDS: Final = [do for do in KINDS if do not in ("load", "limit", "restore", "reinstate")]
 
 
 class Bulletin:

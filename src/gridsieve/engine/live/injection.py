@@ -82,7 +82,7 @@ def _spent(events: Iterable[tuple[EventName, Event]], round: int) -> list[EventN
     spent, overridden = [], set[tuple[Hashable, str]]()
     begun = sorted((pair for pair in events if pair[1].at < round), key=lambda pair: pair[1].at)
     for name, event in reversed(begun):
-        in_force = event.kind.lasts and event.active(round)
+        in_force = event.do == "restore" or (event.kind.lasts and event.active(round))
         if (setting := _setting(event)) is not None:
             named = {(setting, node) for node in event.nodes}
             in_force = not named <= overridden or (in_force and event.do == "hijack")

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import equipment, sheets
+from gridsieve.scenario import equipment, graph, sheets
 from gridsieve.scenario.model import Bus, Line, OwnSensors, Source
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.tables import data_sheets, graphml
@@ -22,6 +22,9 @@ _COUPLER_OHM = 1e-6
 _SWITCHES = ("l", "b", "t", "t3")  # at a line, between buses, or at a transformer
 _MAY_BE_ZERO = {*OwnSensors.__struct_fields__, *equipment.NEEDS}
 _MAY_BE_ZERO |= {"droop_error", "lag_ms", "droop_filter_ms"}
+_END_KEYS = ("from", "to")
+
+_Ends = frozenset[str]
 
 
 class GridFiles:
@@ -34,6 +37,7 @@ class GridFiles:
         self._base, self._place, self._notify = base, place, notify
         self._volts, self._volts_given = volts, given
         self.idle: set[str] = set()  # the buses that are out of service
+        self.breakers: list[Line] = []  # the lines that are open at the start
         self.places: dict[str, list[Place]] = {}  # where each bus, line and link was written
 
     def _sheet(
@@ -55,7 +59,7 @@ class GridFiles:
                 sheet.refuse_if_it_adds_nothing()
             spelled, every = speller({*by_name, *self.idle}), range(sheet.table.rows)
             out = {r for r in every if self.idle and spelled(sheet.text(r, "name")) in self.idle}
-            found = sheet.each(partial(_bus, sheet, self._volts), out)
+            found = sheet.keep(partial(_bus, sheet, self._volts), sheet.in_service(out))
             if not number:
                 rows, listed_names = found, {sheet.text(row, "name") for row in every}
                 self.idle = listed_names - {"", *(bus["name"] for _, bus in rows)}
@@ -80,12 +84,28 @@ class GridFiles:
                     f"or volts = {self._volts:g} to run it at the default"
                 )
 
-    def lines(self, given: object, names: Collection[str]) -> list[Line]:
+    def lines(self, given: object, names: Collection[str], named: Collection[_Ends]) -> list[Line]:
+        """An open line is kept if an event has ``named`` it, or if nothing else joins its ends."""
         sheet, spelled = self._sheet("lines", given, names), speller({*names, *self.idle})
         sheet.find_columns()
         sheet.ignore_rest()
-        opened, couplers = self._switches(sheet, names)
-        rows = sheet.each(lambda row: _line(sheet, row, spelled), opened)
+        opened, couplers, open_couplers = self._switches(sheet, names)
+        standings = [
+            "open" if one == "closed" and row in opened else one
+            for row, one in enumerate(sheet.standings())
+        ]
+
+        def ends(standing: str) -> dict[int, _Ends]:
+            rows = (row for row, one in enumerate(standings) if one == standing)
+            return {
+                row: frozenset(spelled(sheet.text(row, end)) for end in _END_KEYS) for row in rows
+            }
+
+        closed = [*ends("closed").values(), *(_ends_of(line) for _, line in couplers)]
+        is_breaker = _breaker_test(names, closed, named)
+        breakers = [row for row, own in ends("open").items() if is_breaker(own)]
+        rows = sheet.keep(partial(_line, sheet, spelled), sorted([*ends("closed"), *breakers]))
+        couplers += [(place, line) for place, line in open_couplers if is_breaker(_ends_of(line))]
         counts = Counter((line.start, line.end, line.ohm) for _, line in rows)
         mirrored = [key for key in counts if counts[key] == counts[key[1], key[0], key[2]]]
         all_mirrored, both_ways = len(mirrored) == len(counts), sheet.source.both_ways
@@ -102,13 +122,15 @@ class GridFiles:
             a, b, _ = mirrored[0]
             sheet.table.note(f"{a!r} to {b!r} is there in each direction: two lines in parallel")
         rows += couplers
+        self.breakers = [line for _, line in rows if is_breaker(_ends_of(line))]
         self.places["lines"] = [place for place, _ in rows]
         return [line for _, line in rows]
 
     def _switches(
         self, lines: Sheet, names: Collection[str]
-    ) -> tuple[set[int], list[tuple[Place, Line]]]:
-        """The rows of the lines that a switch opens, and the closed switches between buses.
+    ) -> tuple[set[int], list[tuple[Place, Line]], list[tuple[Place, Line]]]:
+        """The rows of the lines that a switch opens, and the switches between buses: the closed
+        ones, and the open ones.
 
         pandapower keeps them in a table of their own, beside that of the lines.
         """
@@ -116,21 +138,22 @@ class GridFiles:
         if file is None:
             file = str(own.with_name(own.name.replace("line", "switch")))
             if Path(file) == own or not os.path.isfile(self._base / file):
-                return set(), []
+                return set(), [], []
         if not file:
-            return set(), []
+            return set(), [], []
         try:
             sheet = self._sheet("switches", file, names)
             if not sheet.table.rows:
-                return set(), []
+                return set(), [], []
             sheet.find_columns()
         except InputError:
             if lines.source.switches:
                 raise
             lines.table.note(f"{file} is not read, as it is no table of pandapower's switches")
-            return set(), []
+            return set(), [], []
         rows = {label: row for row, label in enumerate(lines.table.labels())}
-        opened, couplers = set(), []
+        opened: set[int] = set()
+        couplers: dict[bool, list[tuple[Place, Line]]] = {True: [], False: []}  # by being closed
         for row in range(sheet.table.rows):
             bus, element, kind = (sheet.text(row, key) for key in ("bus", "element", "et"))
             place, closed = sheet.table.at(row), sheet.is_on(row, "closed")
@@ -142,9 +165,9 @@ class GridFiles:
                         'its index, or give switches = "" beside its name to leave them closed'
                     )
                 opened.add(rows[place.choose("line", element, rows)])
-            elif kind == "b" and closed and bus in names and element in names:
+            elif kind == "b" and bus in names and element in names:
                 ohm = max(sheet.number(row, "z_ohm") or 0, _COUPLER_OHM)
-                couplers.append(
+                couplers[closed].append(
                     (place, place.convert({"from": bus, "to": element, "ohm": ohm}, Line))
                 )
             elif kind == "b" and closed:
@@ -152,12 +175,12 @@ class GridFiles:
                 sheet.table.note(
                     f"left out the switch of {place.key}: no bus {unknown} is in service"
                 )
-        if (opened or couplers) and lines.source.switches is None:
+        if (opened or couplers[True]) and lines.source.switches is None:
             raise lines.table.place.error(
                 f"{file} opens lines or joins buses; beside the file's name, give "
                 f'switches = "{file}" to follow it, or switches = "" to leave it out'
             )
-        return opened, couplers
+        return opened, couplers[True], couplers[False]
 
     def links(self, given: object, names: Collection[str]) -> list[tuple[str, str]]:
         if isinstance(given, str) and given.lower().endswith((".graphml", ".xml")):
@@ -176,9 +199,32 @@ class GridFiles:
             )
         sheet.find_columns()
         sheet.ignore_rest()
-        rows = sheet.each(lambda row: _ends(sheet, row, spelled))
+        rows = sheet.keep(lambda row: _ends(sheet, row, spelled), sheet.in_service())
         self.places["links"] = [place for place, _ in rows]
         return [link for _, link in rows]
+
+
+def _ends_of(line: Line) -> _Ends:
+    return frozenset((line.start, line.end))
+
+
+def _breaker_test(
+    names: Collection[str], closed: list[_Ends], named: Collection[_Ends]
+) -> Callable[[_Ends], bool]:
+    """Lines between the same buses switch together, so one beside a closed line is no breaker."""
+    index = {name: at for at, name in enumerate(names)}
+    wires = [ends for ends in closed if len(ends) == 2 and ends <= index.keys()]
+    joined = graph.from_edges(len(index), ((index[a], index[b]) for a, b in wires))
+    pieces = graph.pieces(joined, graph.mask(index.values()))
+    piece_of = {at: piece for piece in pieces for at in graph.members(piece)}
+    taken = set(closed)
+
+    def is_breaker(ends: _Ends) -> bool:
+        if ends in taken or not ends <= index.keys():
+            return False
+        return ends in named or len({piece_of[index[end]] for end in ends}) > 1
+
+    return is_breaker
 
 
 def _bus(sheet: Sheet, volts: float, row: int) -> dict[str, Any]:
@@ -265,7 +311,7 @@ def _agreed(sheet: Sheet, row: int, factors: dict[str, Callable[[], float]]) -> 
     return found[first]
 
 
-def _line(sheet: Sheet, row: int, spelled: Callable[[str], str]) -> Line:
+def _line(sheet: Sheet, spelled: Callable[[str], str], row: int) -> Line:
     place, base_ohm = sheet.table.at(row), sheet.source.base_ohm
     factors: dict[str, Callable[[], float]] = {"ohm": lambda: 1.0, "milliohm": lambda: 0.001}
     if base_ohm:
@@ -302,7 +348,7 @@ def _line(sheet: Sheet, row: int, spelled: Callable[[str], str]) -> Line:
 
 
 def _ends(sheet: Sheet, row: int, spelled: Callable[[str], str]) -> tuple[str, str]:
-    for key in ("from", "to"):
+    for key in _END_KEYS:
         if not sheet.text(row, key):
             raise sheet.table.at(row, sheet.columns[key]).error("missing")
     return spelled(sheet.text(row, "from")), spelled(sheet.text(row, "to"))

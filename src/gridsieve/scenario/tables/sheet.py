@@ -339,22 +339,35 @@ class Sheet:
             return -value
         return value
 
-    def each(self, read: Callable[[int], T], opened: Collection[int] = ()) -> list[tuple[Place, T]]:
-        """What `read` makes of each row that is in service. The first few errors come together."""
-        found, errors, skipped = [], [], []
-        for row in range(self.table.rows):
+    def each(self, read: Callable[[int], T], rows: Collection[int]) -> list[tuple[Place, T]]:
+        """What `read` makes of these rows. The first few errors come together."""
+        found, errors = [], []
+        for row in rows:
             try:
-                if row not in opened and self._in_service(row):
-                    found.append((self.table.at(row), read(row)))
-                else:
-                    skipped.append(self.table.at(row).key)
+                found.append((self.table.at(row), read(row)))
             except InputError as error:
                 errors.append(str(error))
         if errors:
             raise InputError("\n".join(errors[:_MOST_ERRORS]))
-        if skipped:
-            self.table.note(f"left out what is not in service: {listed(skipped)}")
         return found
+
+    def standings(self, passed_over: Collection[int] = ()) -> list[service.Standing]:
+        """By row."""
+
+        def read(row: int) -> service.Standing:
+            return "out of service" if row in passed_over else self._standing(row)
+
+        return [standing for _, standing in self.each(read, range(self.table.rows))]
+
+    def keep(self, read: Callable[[int], T], rows: Collection[int]) -> list[tuple[Place, T]]:
+        """As `each`, with a note on the other rows."""
+        found, kept = self.each(read, rows), set(rows)
+        if others := [self.table.at(row).key for row in range(self.table.rows) if row not in kept]:
+            self.table.note(f"left out what is not in service: {listed(others)}")
+        return found
+
+    def in_service(self, passed_over: Collection[int] = ()) -> list[int]:
+        return [row for row, one in enumerate(self.standings(passed_over)) if one == "closed"]
 
     def is_on(self, row: int, key: str) -> bool:
         """Whether a column of states says that the row is in service."""
@@ -366,7 +379,7 @@ class Sheet:
             )
         return on
 
-    def _in_service(self, row: int) -> bool:
+    def _standing(self, row: int) -> service.Standing:
         states = [
             service.State(key, self.table.headings[at], self.text(row, key), self.is_on(row, key))
             for key, at in self.columns.items()
@@ -377,7 +390,11 @@ class Sheet:
                 f"{listed([shown(one.heading) for one in states])} leave open whether it is "
                 "closed; list the one that does not count under ignore, beside the file's name"
             )
-        return standing == "closed" and self.number(row, "weight") != 0
+        return (
+            "out of service"
+            if standing == "closed" and self.number(row, "weight") == 0
+            else standing
+        )
 
 
 @contextmanager

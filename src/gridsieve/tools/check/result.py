@@ -64,6 +64,27 @@ class Stage(Struct, kw_only=True):
     limited: bool = False  # or there is none only because of the converters' own limits
 
 
+class SectionLoad(Struct, kw_only=True):
+    """One section, in the round of an opening in which it is worst off."""
+
+    buses: list[str]
+    round: int
+    load_kw: float  # net, at nominal voltage
+    dead: bool  # it has no source
+    share: float | None  # the equal one; None if it has no steady state
+    carries: bool  # whether its steady state is within `[limits]`
+
+
+class Opening(Struct, kw_only=True):
+    """Open lines that split the island, from the first round in which they do."""
+
+    round: int
+    lines: list[tuple[str, str]]
+    sections: list[SectionLoad]
+    # Those of the lines whose breakers have under 2f + 1 watchers, each with how many it has.
+    poorly_seen: list[tuple[str, str, int]]
+
+
 class ForeseenDeparture(Struct, kw_only=True):
     """Rounds in which the island is outside what some promises, or parts of them, assume."""
 
@@ -148,6 +169,7 @@ class IslandAnalysis(Struct, kw_only=True):
     rehearsal: Rehearsal | None = None  # only if it is stable
     unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]  # the first, those that events begin, and those with an extreme
+    openings: list[Opening] = []
     departures: list[ForeseenDeparture]
     stopped: list[str]  # nodes that events crash or pause, so that the island is not whole
     quiet_rounds: int  # the only ones in which `agreement` is due

@@ -15,10 +15,12 @@ from msgspec.structs import replace
 from gridsieve.control.wire import seal
 from gridsieve.engine.node import outfit
 from gridsieve.engine.virtual.world import World
+from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import NEAR_LIMIT, QUIET, Array
 from gridsieve.plant.circuit import BROWNOUT, CURTAIL
 from gridsieve.records.raw import Notes
 from gridsieve.scenario import sheets
+from gridsieve.scenario.breakers import sections
 from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.check.rehearsal import Trace, peaceful
@@ -99,8 +101,9 @@ def _measure(part: Scenario, stage: Stage, traces: Iterable[Trace]) -> Stability
     # As far as `agreement` lets a voltage and a share be from their right values.
     room_v = NEAR_LIMIT + sheet.voltage_step.max()
     room_share = (NEAR_LIMIT + 2 * sheet.current_error + sheet.current_step.max())[:converters]
+    dead = _dead_buses(part, stage.round)
     windows: list[Array] = []
-    for trace in traces:
+    for trace in (one._replace(voltage=np.where(dead, 1.0, one.voltage)) for one in traces):
         windows.append(np.c_[trace.voltage / room_v, trace.share / room_share])
         swing = float(np.ptp(windows[-1], axis=0).max())  # in rooms
         if windows[1:] and swing <= 1:
@@ -124,6 +127,14 @@ def _measure(part: Scenario, stage: Stage, traces: Iterable[Trace]) -> Stability
         settling_rounds=settled,
         amiss=_amiss(part, voltage, share) or _held_off(part, mean_voltage, setpoint),
     )
+
+
+def _dead_buses(part: Scenario, round: int) -> Array:
+    """By ``Island.bus_order``. That they have no voltage is not the controllers' doing."""
+    (island,) = part.islands
+    now = conditions(part, island, round, round + 1)
+    dead = Sections(np.array([sections(island, now.line_closed[0].tolist())]), now).dead[0]
+    return np.delete(dead, range(len(island.converters), island.size))
 
 
 def _amiss(part: Scenario, voltage: Array, share: Array) -> str | None:

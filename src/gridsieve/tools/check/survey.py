@@ -13,6 +13,7 @@ from gridsieve.tools.check import (
     liars,
     margins,
     mending,
+    openings,
     rehearsal,
     robustness,
     span,
@@ -30,6 +31,7 @@ from gridsieve.tools.check.result import (
 )
 
 BATCH = 64  # controllers handed to a worker at a time
+_MOST_OPENINGS = 8  # that are also tried at fixed loads
 
 
 def _mends(
@@ -122,6 +124,7 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
         ),
         unchecked=margins.unchecked(island),
         stages=stages,
+        openings=openings.survey(settings),
         departures=departures(setting, turns),
         stopped=stopped(setting),
         quiet_rounds=quiet_rounds(setting),
@@ -130,6 +133,10 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
     )
     found.mends = _mends(links, names, settings, found)
     if rehearsal.is_tried(settings.control, island):
+        firsts = {one.round for one in found.openings[:_MOST_OPENINGS]}
+        trying += [
+            one for one in stages if one.round in firsts and one.steady and one not in trying
+        ]
         _try_controllers(settings, trying, rounds, found)
     return found
 

@@ -12,6 +12,7 @@ from gridsieve.tools.check.result import (
     IslandAnalysis,
     Mend,
     Naming,
+    Opening,
     Stage,
     Witnesses,
 )
@@ -226,6 +227,30 @@ def _details(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     yield from _stages(island)
 
 
+def _is_sound(opening: Opening) -> bool:
+    return all(section.carries for section in opening.sections) and not opening.poorly_seen
+
+
+def _opening(opening: Opening, f: int) -> Iterator[str]:
+    lines = listing([f"{a} to {b}" for a, b in opening.lines])
+    yield f"From round {opening.round}, opening {lines} leaves {len(opening.sections)} sections:"
+    for section in opening.sections:
+        load = f"its {section.load_kw:.1f} kW in round {section.round}"
+        if section.dead:
+            fate = f"is DEAD, with no source for {load}"
+        elif section.share is None:
+            fate = f"CANNOT carry {load}: it has no steady state"
+        else:
+            can = "can" if section.carries else "CANNOT safely"
+            fate = f"{can} carry {load}, at an equal share of {section.share:.3f}"
+        yield f"  The section of {listing(section.buses)} {fate}."
+    for a, b, count in opening.poorly_seen:
+        yield (
+            f"  The breaker of {a} to {b} has {_count(count, 'watcher')}. "
+            f"It takes {2 * f + 1} to outvote {_count(f, 'liar')}."
+        )
+
+
 def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     f = analysis.f
     if island.splitting_set == []:
@@ -239,6 +264,10 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         )
     yield from _liars(island, f)
     yield from _range_promise(island, f)
+    for opening in sorted(island.openings, key=_is_sound)[:SHOWN]:
+        yield from _opening(opening, f)
+    if len(island.openings) > SHOWN:
+        yield f"It splits in {_count(len(island.openings) - SHOWN, 'more way')}; --json has all."
     if trouble := _trouble(island):
         yield trouble
     for left in _unforeseen(island)[:1]:
@@ -321,6 +350,8 @@ def _unpromised(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         yield f"Too small for {_count(hijacks, 'hijack')}"
     if _trouble(island):
         yield "In trouble even without an attack or a fault"
+    if not all(map(_is_sound, island.openings)):
+        yield "With a section that cannot carry its load, or a breaker that too few nodes see"
     if not island.quiet_rounds:
         yield f"Never {QUIET} rounds past start-up and every fault, so `agreement` is never due"
     if island.stopped:

@@ -60,7 +60,10 @@ def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
 def standing(
     island: IslandVerdict, nodes: list[str], hits: Hits, count: LiarCount, damaged: bool
 ) -> Badge:
-    kinds = {name: {hit.do for hit in own} - {"load", "reinstate"} for name, own in hits.items()}
+    kinds = {
+        name: {hit.do for hit in own} - {"load", "restore", "reinstate"}
+        for name, own in hits.items()
+    }
     dots = [_dot(kinds.get(node, set())) for node in nodes]
     converters = island.energy.converters.values() if island.energy else ()
     signs = {
@@ -68,6 +71,7 @@ def standing(
         counted(island.false_alarms, "false alarm"): island.false_alarms,
         f"{counted(count.uncaught, 'liar')} not isolated": count.uncaught,
         f"{counted(count.out_of_reach, 'liar')} out of reach": count.out_of_reach,
+        "a dead section": any(one.dead for split in island.splits for one in split.sections),
         "passed a limit": island.harm.unsafe_rounds,
         "off the common share": any(one.off_share_hours for one in converters),
         "outside the assumptions": not all(left.thinned for left in island.assumptions_left),

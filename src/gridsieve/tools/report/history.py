@@ -2,18 +2,19 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 
 from gridsieve.judge import chunks
 from gridsieve.judge.case import Case
+from gridsieve.judge.equipment import equipped
 from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT, above_lowest
 from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HIJACKED, TRUSTED, VERDICT_NAMES, Array
 from gridsieve.tools.archive import IslandArchive, SentValues
-from gridsieve.tools.report import events, ring
+from gridsieve.tools.report import events, ring, wiring
 from gridsieve.tools.report.thinning import Columns, Extremes, Spans
 from gridsieve.tools.report.traces import HEALTH, Domains, Rows, curve_rows, rated_amperes
 
@@ -22,6 +23,7 @@ ESTIMATES: Final = ("est_voltage", "est_share")
 _MOST_COLUMNS: Final = 4096
 _MOST_CELLS: Final = 1 << 18  # columns times buses
 _MOST_SPANS: Final = 2000
+_MOST_WIRES: Final = 10_000  # spans of a line in one section
 _STEPS: Final = 200  # a line is right to one such part of its chart's height
 _WILD: Final = 1e6  # per unit; no scale goes further
 _SMALLEST_GAP: Final = 1e-4
@@ -49,6 +51,9 @@ class Timelines:
         self._held, self._worst = Spans(_MOST_SPANS), Spans(_MOST_SPANS)
         self._unknown = Spans(_MOST_SPANS)  # the links whose observer is down or hijacked
         self._blank = Spans(_MOST_SPANS // 4)  # by an index into `_BLANKS`
+        self._wiring: Rows = []
+        self._wired: list[dict[str, Any]] = []  # the last of those, which go on
+        self.reclosings: list[wiring.Reclosing] = []
         sent_values = SentValues(archived)
         for chunk in chunks.read(setting, []):
             self._add(chunk, sent_values)
@@ -91,7 +96,7 @@ class Timelines:
         rows["blank"] = [
             {"round": at, "until": end, "label": _BLANKS[code]} for _, code, at, end in self._blank
         ]
-        return rows | self._verdicts()
+        return rows | {"wiring": self._wiring} | self._verdicts()
 
     def _verdicts(self) -> dict[str, Rows]:
         graph, names = self._graph, self._names
@@ -111,7 +116,8 @@ class Timelines:
         new, start = chunk.new, chunk.start
         healthy, honest = chunk.healthy[new], chunk.honest[new]
         groups = dict(zip(HEALTH, (healthy, honest & ~healthy, ~honest), strict=False))
-        voltage = [ends[new] for ends in chunk.extremes("voltage")]
+        ends, highest = np.stack(chunk.extremes("voltage")), self._limits["voltage"][1]
+        voltage = list(wiring.without_dead(ends, chunk.sections.dead, highest)[:, new])
         share, size = [ends[new] for ends in chunk.extremes("share")], self._graph.size
         self._take("voltage", start, [ends[:, :size] for ends in voltage], groups)
         carries = chunk.setting.grid.is_converter
@@ -146,6 +152,26 @@ class Timelines:
             )
         if self._graph.edges:
             self._add_verdicts(chunk)
+        if not chunk.stated.line_closed.all():
+            self._add_wiring(chunk)
+
+    def _add_wiring(self, chunk: chunks.Chunk) -> None:
+        island, stated, end = self._archived.island, chunk.stated, self._columns.rounds
+        state = np.hstack([stated.line_closed, chunk.sections.dead])
+        changes = np.append(chunk.first == 0, (state[1:] != state[:-1]).any(axis=1))
+        for row in np.flatnonzero(changes & (chunk.rounds >= chunk.start)).tolist():
+            for wire in self._wired:
+                wire["until"] = chunk.first + row
+            span = {"round": chunk.first + row, "until": end}
+            has_room = len(self._wiring) < _MOST_WIRES
+            self._wired = [one | span for one in wiring.wires(island, stated, row) if has_room]
+            self._wiring += self._wired
+        now = equipped(stated, chunk.equipment) if chunk.equipment else stated
+        last = end if chunk.stop >= end else chunk.stop - wiring.INRUSH_ROUNDS
+        rounds = range(chunk.start - wiring.INRUSH_ROUNDS, last)
+        self.reclosings += wiring.reclosings(
+            island, chunk.first, now, chunk.bus_voltage, chunk.share, rounds
+        )
 
     def _add_verdicts(self, chunk: chunks.Chunk) -> None:
         """An isolation is on disk, so it stands while its observer is down."""

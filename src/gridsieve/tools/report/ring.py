@@ -1,7 +1,8 @@
 """An island's buses on a circle, with its lines and its links, in the round ``now``.
 
 The half of a link at a node shows what the other end holds of that node, so an isolated node is
-surrounded by red. The data ``held`` and ``events`` say what lasts from ``round`` to ``until``.
+surrounded by red. The data ``held``, ``events`` and ``wiring`` say what lasts from ``round`` to
+``until``.
 """
 
 import cmath
@@ -17,6 +18,7 @@ from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Island
 from gridsieve.tools.charts import Spec
 from gridsieve.tools.charts.figure import INK, SOFT, styled
+from gridsieve.tools.report.wiring import DEAD, OPEN
 
 DOUBTS: Final = {
     "stale": "#8b95a7",
@@ -37,6 +39,8 @@ UNKNOWN: Final = "unknown"
 _TRUSTED: Final = "#7fb5a0"
 _UNKNOWN: Final = "#dcdfe5"
 _WIRE: Final = "#f0e3c8"
+_SECTIONS: Final = ["#f3d9a0", "#c9def5", "#e3d0f2", "#cfe9c4"]
+_DEAD: Final = "#8b95a7"
 _SIZE: Final = 340
 _MOST_LABELS: Final = 64
 _LABEL_LETTERS: Final = 9
@@ -188,9 +192,23 @@ def spec(island: Island, now: int) -> Spec:
     label = {"type": "text", "color": SOFT, "fontSize": 11}
     label |= {"align": {"expr": "datum.align"}, "angle": {"expr": "datum.angle"}}
     outward = 1 + (math.sqrt(dot) / 2 + 9) * 2 * reach / _SIZE
+    is_open, tints = f"datum.state == '{OPEN}'", f"{_SECTIONS}[datum.state % {len(_SECTIONS)}]"
+    ground = f"{is_open} ? '#fff' : datum.state == '{DEAD}' ? '{_DEAD}' : {tints}"
     layers = [
         {"data": {"name": "wires"}, "transform": [path], "mark": line(7, color=_WIRE)}
         | {"encoding": detail},
+        {
+            "data": {"name": "wiring"},
+            "transform": [lasts, joined("half", "wires", "x", "y"), path],
+            "mark": line(7, stroke={"expr": ground}),
+            "encoding": detail | {"tooltip": {"field": "state", "title": "section"}},
+        },
+        {
+            "data": {"name": "wiring"},
+            "transform": [lasts, {"filter": is_open}, joined("half", "wires", "x", "y"), path],
+            "mark": line(1.5, color=INK, strokeDash=[2, 5]),
+            "encoding": detail,
+        },
         {"data": {"name": "halves"}, "transform": [path], "encoding": detail}
         | {"mark": line(1.3, color=_TRUSTED, opacity=faint)},
         {

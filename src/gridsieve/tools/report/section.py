@@ -13,6 +13,7 @@ from gridsieve.tools.explain.audit import Audit, AuditedIsolation, as_false
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.history import Timelines
 from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
+from gridsieve.tools.report.wiring import Reclosing
 
 NAMES: Final = ("links", *FIGURES)
 FINEST: Final = 8000  # points in a chart; more make zooming slow
@@ -33,6 +34,7 @@ class Section(NamedTuple):
     accused: list[Accused]
     problems: list[str]  # with the evidence
     violations: list[tuple[str, Violation]]  # the first of each promise that was asked for
+    reclosings: list[Reclosing]
 
 
 class Drawing:
@@ -41,6 +43,7 @@ class Drawing:
     def __init__(self, runs: list[tuple[Case, IslandArchive]], most_points: int = FINEST) -> None:
         self._runs = runs
         histories = [Timelines(*run) for run in runs]
+        self.reclosings = histories[0].reclosings
         self._domains = _union([history.domains() for history in histories])
         self._rows = [
             history.rows(self._domains, most_points) | ring.rows(case.island)
@@ -87,7 +90,8 @@ def build(job: tuple[Case, IslandArchive, int, list[str]]) -> Section:
     case, archived, most_points, promises = job
     findings = judge_island(case).findings if promises else {}
     firsts = [(name, first) for name in promises for first in findings[name].violations[:1]]
-    return Section(Drawing([(case, archived)], most_points).pack(), *_evidence(archived), firsts)
+    drawing = Drawing([(case, archived)], most_points)
+    return Section(drawing.pack(), *_evidence(archived), firsts, drawing.reclosings)
 
 
 def _union(domains: list[Domains]) -> Domains:

@@ -14,7 +14,7 @@ from gridsieve.records.observations import Broken, ByKind
 from gridsieve.records.orders import EventId
 from gridsieve.records.segment import PLANT, Segment, Start
 from gridsieve.scenario import Scenario
-from gridsieve.tools.archive import ArchivedHit, describe
+from gridsieve.tools.archive import ArchivedHit, describe, end_at_restores
 from gridsieve.tools.watch.cells import CellView
 from gridsieve.tools.watch.island import IslandView, Item
 from gridsieve.tools.watch.process import Break
@@ -208,8 +208,10 @@ class FleetView:
             hit = ArchivedHit.scheduled(number, event)
             for bus in dict.fromkeys(event.named):
                 hits[bus].append(hit)
+        for bus, own in hits.items():
+            end_at_restores(bus, own, self._agenda.events)
         for island in self._islands:
-            island.schedule(hits)
+            island.schedule(hits, self._agenda.events)
         # Not the rest of a hijack, which goes on for its other nodes after a reinstatement.
         given = [*range(len(self._scenario.events)), *self._agenda.orders]
         self._announced = [self._agenda.events[number] for number in given]

@@ -15,7 +15,7 @@ from gridsieve.scenario import model
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.tools.archive import MEASURED, ArchivedHit, hijacked_spans
 from gridsieve.tools.grammar import counted
-from gridsieve.tools.report import events, ring
+from gridsieve.tools.report import events, ring, wiring
 from gridsieve.tools.report.thinning import Columns, Curve, Extremes
 from gridsieve.tools.report.traces import (
     FIGURES,
@@ -26,6 +26,7 @@ from gridsieve.tools.report.traces import (
     lanes,
     rated_amperes,
 )
+from gridsieve.tools.watch.switchings import Switchings
 
 _TOLERANCE: Final = {"voltage": 4e-4, "share": 4e-3}  # per unit; about half a pixel
 _UNBOUNDED: Final = (-np.inf, np.inf)
@@ -66,7 +67,7 @@ class _Incident(Struct):
 
 
 class IslandView:
-    def __init__(self, island: model.Island, settings: model.Settings, feed: list[Item]) -> None:
+    def __init__(self, island: model.Island, settings: model.Scenario, feed: list[Item]) -> None:
         self.name = island.name
         self.plant_until = 0  # the round after the plant's last row
         self.excursions: list[Excursion] = []  # not yet told; that needs to know who is hijacked
@@ -79,6 +80,7 @@ class IslandView:
         self._buses = [self._names.index(f"{self.name}/{bus.name}") for bus in island.bus_order]
         self._columns, self._limits = glances.columns(island), glances.limits(settings)
         self._plant: deque[Array] = deque()
+        self._switchings = Switchings(island, settings)
         self._round = 0
         self._last_rows = [0] * count
         self._doubts: dict[tuple[int, int], tuple[str, int, str]] = {}  # by observer and subject
@@ -96,9 +98,11 @@ class IslandView:
         self._reinstated: dict[int, int] = {}  # by node: the last round in which it was
         self._noticed: dict[int, int] = {}  # by node: the last round in which it was left out
 
-    def schedule(self, fleet: events.Hits) -> None:
+    def schedule(self, fleet: events.Hits, listed: list[model.Event]) -> None:
         """Take this island's part of all events, which grow as the run goes on."""
         self._scheduled = {bus: fleet[bus] for bus in self._names if bus in fleet}
+        own = sorted({hit.event for hits in self._scheduled.values() for hit in hits})
+        self._switchings.schedule([listed[n] for n in own if listed[n].kind.moves_grid])
         self._follow_hijacks()
 
     def _follow_hijacks(self) -> None:
@@ -124,6 +128,8 @@ class IslandView:
             self.plant_until = int(block[-1, 0])
             while self._plant[0][-1, 0] < self.plant_until - WINDOW_ROUNDS:
                 self._plant.popleft()
+            for one in self._switchings.reclosings([*self._plant]):
+                self._feed.append(Item(one.round, "event", f"{self.name}/{one.start}", one.words))
 
     def advance(self, round: int, notes: list[list[Any]]) -> None:
         before, self._round = self._round, round
@@ -177,6 +183,7 @@ class IslandView:
         )
         silent = dots.count("stale") + dots.count("down")
         also = f", {silent} silent" if silent else ""
+        split = self._switchings.at(self._round - 1).words
         for tone, words, holds in (
             ("broken", "past a limit", self.is_unsafe),
             ("broken", f"broke {', '.join(self.broken)}", self.broken),
@@ -186,9 +193,10 @@ class IslandView:
             ("warned", f"{left_out} left out{also}", left_out),
             ("faulted", f"{silent} silent", silent),
             ("faulted", "a link is silent", self._worst),
+            ("faulted", "", split),
         ):
             if holds:
-                return Tile(self.name, tone, words, dots)
+                return Tile(self.name, tone, ", ".join(filter(None, (words, split))), dots)
         return Tile(self.name, "calm", "all trusted", dots)
 
     @property
@@ -239,6 +247,8 @@ class IslandView:
             if (verdict := self._verdict(observer, subject)) != "trusted"
         ]
         rows = {"events": happened, "worst": worst, "held": held} | self._lines(first)
+        wires = self._switchings.at(end - 1).wires
+        rows["wiring"] = [wire | {"round": 0, "until": end + 1} for wire in wires]
         used = lanes(self._island, [*happened, *worst])
         used += _BLANK_LANES[len(used) :]
         domains = {quantity: self._domain(quantity, rows) for quantity in self._limits}
@@ -375,6 +385,9 @@ class IslandView:
         quantity, bus = excursion.quantity, self._buses[excursion.bus]
         if quantity == "share" and any(excursion.first in s for s in self._hijacks.get(bus, [])):
             return
+        is_dead = bus in self._switchings.at(excursion.first).dead  # which its tile says
+        if is_dead and max(excursion.extremes) <= self._limits[quantity][1]:
+            return
         middle = sum(self._limits[quantity]) / 2
         incident = self._incidents.get((quantity, bus))
         if incident is None or excursion.first > incident.until + ABSENT_ROUNDS:
@@ -411,6 +424,9 @@ class IslandView:
         at = plant[:, 0].astype(np.int64) - 1 - first
         count = int(at.max(initial=0)) + 1
         health = self._health(first, count)[at][:, buses]
+        if quantity == "voltage":
+            dead = self._switchings.dead(first, count)[at][:, buses]
+            ends = wiring.without_dead(ends, dead, self._limits[quantity][1])
         turns = [round for round in events.turning_points(self._hits) if 0 <= round - first < count]
         for code, word in enumerate(HEALTH):
             if (members := health == code).any():

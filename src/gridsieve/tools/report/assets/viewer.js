@@ -81,7 +81,7 @@ class Viewer {
     Object.assign(side.datasets, rows);
     Object.assign(this, { span, now });
     side.charts.signal("lanes", lanes);
-    for (const name of ["held", "events"]) side.ring.data(name, structuredClone(rows[name]));
+    for (const name of ["held", "events", "wiring"]) side.ring.data(name, structuredClone(rows[name]));
     for (const name of ["events", "worst", "voltage", "voltage_bands", "share", "share_bands"]) side.charts.data(name, structuredClone(rows[name]));
     this.update();
   }

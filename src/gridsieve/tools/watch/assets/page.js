@@ -177,7 +177,7 @@ function act(kind, click) {
   } else if (kind === "load") {
     if (!field("scale").reportValidity()) return;
     keys.scale = +field("scale").value;
-  } else if (kind !== "reinstate") {
+  } else if (kind !== "reinstate" && kind !== "restore") {
     if (!field("seconds").reportValidity()) return;
     if (field("seconds").value) keys.for = Math.ceil((1000 * field("seconds").value) / fleet.round_ms - 1e-9);
   }
