@@ -134,7 +134,8 @@ def is_hidden(path: str) -> bool:
 
 def is_users(path: str) -> bool:
     """Whether a file is from outside the system, gridsieve and all installed packages."""
-    if path.startswith(_SYSTEM) or "/site-packages/" in path or "/dist-packages/" in path:
+    is_systems = path.startswith(_SYSTEM) and not path.startswith("/dev/shm/")
+    if is_systems or "/site-packages/" in path or "/dist-packages/" in path:
         return False
     return _is_not_installed(path)
 
