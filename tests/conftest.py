@@ -13,6 +13,7 @@ import scipy.linalg  # noqa: F401 (its BLAS is loaded here, to be limited below)
 from hypothesis import settings
 from threadpoolctl import threadpool_limits
 
+from gridsieve.runner import deputy
 from gridsieve.system import workers
 
 # A loaded machine must not fail a property, and a run must not depend on the ones before it.
@@ -75,6 +76,12 @@ def shell(tmp_path) -> Shell:
 @pytest.fixture(scope="module")
 def module_shell(tmp_path_factory) -> Shell:
     return Shell(tmp_path_factory.mktemp("shell"))
+
+
+@pytest.fixture(autouse=True, scope="session")
+def calls_stay_in_this_process():
+    """Else a thread that one test has left would hide the patches of the next from gridsieve."""
+    deputy.forks_itself = True
 
 
 def pytest_configure():

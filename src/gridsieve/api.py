@@ -19,6 +19,7 @@ from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
 from gridsieve.runfolder import names
 from gridsieve.runner import recording
+from gridsieve.runner.deputy import beside_threads
 from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
@@ -107,6 +108,7 @@ class Run:
             raise InputError("data frames need pandas. Install it, or gridsieve[notebook]")
         return self.table(name, island=island, columns=columns).to_pandas()
 
+    @beside_threads
     def report(
         self,
         figures: str | Path | None = None,
@@ -131,6 +133,7 @@ class Run:
 
         return report.figure(self._here, self.verdict, name, island, units)
 
+    @beside_threads
     def save(self) -> None:
         """Keep the verdict in ``summary.json``, with the outside faults that it allowed for."""
         from gridsieve import judge
@@ -174,6 +177,7 @@ def save(scenario: Source, path: str | Path) -> None:
         folders.publish(path.with_name(name), content)
 
 
+@beside_threads
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -265,6 +269,7 @@ def _tell_last_breaks(progress: Findings, verdict: Verdict, told: set[tuple[str,
             )
 
 
+@beside_threads
 def compare(
     first: Source | Run,
     second: str | Path | Run | None = None,
@@ -278,6 +283,7 @@ def compare(
     return compare.compare(first, second, out=out, workers=workers)
 
 
+@beside_threads
 def open_run(
     folder: str | Path, *, outside: str | Path | None = None, workers: int | None = None
 ) -> Run:

@@ -33,7 +33,7 @@ inside.wait()
 with Helper(int) as helper:
     forked.set()
     try:
-        helper.call(exec, f"import {name}", timeout_s=1)
+        helper.call(exec, f"import {name}", timeout_s=60)
     except Ended as ended:
         print(ended)
 """
@@ -78,7 +78,6 @@ def test_a_fork_can_use_each_cached_property_that_another_thread_is_working_out(
         fork.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it inherits half a module")
 @pytest.mark.parametrize("name", ["gridsieve.engine.live.limits", "numpy.random"])
 def test_a_worker_can_import_what_another_thread_was_importing(name):
     assert not subprocess.check_output([sys.executable, "-c", IMPORTING, name], text=True)

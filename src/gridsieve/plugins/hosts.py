@@ -153,7 +153,7 @@ def hosted(scenario: Scenario, function: Callable[..., Result], *arguments: obje
     """
     needed = files(scenario)
     with fixing.fixed(scenario) as copy:
-        if _is_host or needs_fork(scenario) or not needed:
+        if _is_host or needs_fork(scenario) or not (needed or scenario.programs):
             return function(*arguments)
         if _kept.helper is None or _kept.files != needed or _kept.helper.process.poll() is not None:
             _dismiss()

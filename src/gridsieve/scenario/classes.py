@@ -26,6 +26,10 @@ def is_spec(text: str) -> bool:
     return bool(_PREFIX.match(text))
 
 
+def are_any() -> bool:
+    return bool(_classes)
+
+
 def find(spec: str) -> type | None:
     return _classes.get(spec)
 

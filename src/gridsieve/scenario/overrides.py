@@ -5,6 +5,7 @@ None removes the key, or the entry of a list.
 
 import re
 from collections.abc import Mapping
+from itertools import pairwise
 from typing import Any
 
 from gridsieve.scenario import events, false_data, islands, model
@@ -13,6 +14,8 @@ from gridsieve.scenario.place import Place
 _INDEX = re.compile(r"\[(\d+)\]")
 _GRID_LISTS = ("buses", "lines", "links")
 _FREE_TABLES = ("options", "plant_options")  # no other key of a named entry holds a table
+_LISTS = ("island", "event", "profile", "program", "buses", "lines", "meters", "registers")
+_ALL_OPTIONAL = ("control", "network", "sensors", "converters", "limits", *_FREE_TABLES)
 _REMOVED = object()  # holds an entry's place, so that every number means the file's own entry
 _KEYS = {  # of each kind of table, by the key that holds it
     "": (*model.Scenario.__struct_encode_fields__, "profile"),
@@ -57,6 +60,21 @@ def apply(data: Mapping[str, Any], overrides: Mapping[str, object], place: Place
             raise (place / key).error(f"the scenario has no [[{steps[0]}]] to set this in")
         result = _with(result, "", steps, overrides[key], place / key)
     return dict(_swept(result)) if removals else result
+
+
+def outermost_first(overrides: Mapping[str, object]) -> dict[str, object]:
+    """In an order in which no table wipes a key that is set in it, however the two are spelled."""
+    ordered = {key: overrides[key] for key in sorted(overrides, key=_depth)}
+    # A removal would come last. For these tables an empty one means the same.
+    emptied = (key for key in ordered if key.rpartition(".")[2] in _ALL_OPTIONAL)
+    return ordered | {key: {} for key in emptied if ordered[key] is None}
+
+
+def _depth(key: str) -> tuple[int, int]:
+    """How many of its steps are a table's keys, and how many choose an entry of a list."""
+    steps = _INDEX.sub(r".\g<0>", key).split(".")
+    entries = sum(kind in _LISTS and step not in _KEYS[kind] for kind, step in pairwise(steps))
+    return len(steps) - entries, entries
 
 
 def _swept(value: Any) -> Any:

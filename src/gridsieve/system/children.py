@@ -19,11 +19,11 @@ from functools import partial
 from io import IOBase
 from multiprocessing.connection import Connection, wait
 from multiprocessing.context import ForkProcess
-from typing import Self, TextIO, TypeVar
+from typing import Any, Self, TextIO, TypeVar
 from weakref import WeakSet
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.system import threads
+from gridsieve.system import bystanders, threads
 from gridsieve.system.processes import claim_interpreter, environment, import_path, python
 
 Result = TypeVar("Result")
@@ -112,6 +112,19 @@ class Child:
                 self.pipe.send(import_path())
                 self.pipe.send(function)
 
+    def receive(self, timeout_s: float = math.inf) -> Any:
+        """Its next message. Raises `Ended` if there will be none."""
+        deadline = time.monotonic() + timeout_s
+        try:
+            while not self.pipe.poll(_LOOK_S):
+                if self.process.poll() is not None and not self.pipe.poll():
+                    raise EOFError
+                if time.monotonic() > deadline:
+                    raise Ended(f"did not return in {timeout_s:.0f} s")
+            return self.pipe.recv()
+        except (EOFError, OSError):
+            raise Ended(ending(self.process.wait())) from None
+
     def close(self) -> None:
         self.process.kill()
         self.process.wait()
@@ -134,18 +147,12 @@ class Helper(Child):
         self, function: Callable[..., Result], *arguments: object, timeout_s: float = math.inf
     ) -> Result:
         """The function's result, or its exception. A call that is cut short kills the helper."""
-        request, deadline = pickle.dumps((function, arguments)), time.monotonic() + timeout_s
+        request = pickle.dumps((function, arguments))
         try:
-            self.pipe.send_bytes(request)
-            while not self.pipe.poll(_LOOK_S):
-                if self.process.poll() is not None:
-                    raise EOFError
-                if time.monotonic() > deadline:
-                    raise Ended(f"did not return in {timeout_s:.0f} s")
+            with suppress(OSError):  # it has died, and its pipe will say so
+                self.pipe.send_bytes(request)
             result: Result
-            result, error = self.pipe.recv()
-        except (EOFError, OSError):
-            raise Ended(ending(self.process.wait())) from None
+            result, error = self.receive(timeout_s)
         except BaseException:
             self.process.kill()
             self.process.wait()
@@ -237,7 +244,8 @@ def forking() -> Iterator[None]:
     process = multiprocessing.current_process()
     daemon, process.daemon = process.daemon, False
     try:
-        yield
+        with bystanders.spared():
+            yield
     finally:
         process.daemon = daemon
 
@@ -268,10 +276,10 @@ def ending(status: int | None) -> str:
     return f"exited with status {status}"
 
 
-def portable(error: Exception) -> Exception:
+def portable(error: BaseException) -> BaseException:
     """An exception that the parent can raise in its place."""
     trace = "".join(traceback.format_exception(error)).rstrip()
-    if not isinstance(error, OSError | InputError | SimulatorError):
+    if not isinstance(error, OSError | InputError | SimulatorError | KeyboardInterrupt):
         error.add_note(f"In a worker process:\n{trace}")
     try:
         pickle.loads(pickle.dumps(error))

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 import gridsieve.engine.virtual  # noqa: F401 - now, so that forked workers need not each import it
-from gridsieve import api, plugins
+from gridsieve import api, judge, plugins
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.conclusion import conclude
 from gridsieve.gathering.follower import Follower
@@ -22,7 +22,7 @@ from gridsieve.scenario.model import Scenario
 def scratch_run(scenario: Scenario, folder: str) -> api.Run:
     """Run and judge on one core. Nothing is synced, since the folder is thrown away."""
     plugins.hosted(scenario, _record, scenario, Path(folder), False, True)
-    return api.open_run(folder, workers=1)
+    return api.Run(Path(folder), judge.judge(Path(folder), workers=1))
 
 
 def scratch_verdict(scenario: Scenario, folder: str, *, simulate_rig: bool = False) -> Verdict:

@@ -205,14 +205,15 @@ def test_runs_that_end_within_start_up_are_not_compared_by_their_limits():
 
 
 LIE = {"at": 210, "do": "hijack", "nodes": ["isle/2"], "attack": "constant", "share": 0.0}
-SPELLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only dots are counted")
 
 
 @pytest.mark.parametrize(
     "vary",
     [
         {"network.loss": [0.0, 0.5], "network": [{"spike_ms": 40}, {"spike_ms": 20}]},
-        pytest.param({"event.share": [0.1, 0.9], "event.0": [LIE]}, marks=SPELLED),
+        {"event.at": [200, 205], "event.0": [LIE]},
+        {"event[0].at": [200, 205], "event": [[LIE]]},
+        {"network.loss": [0.0, 0.5], "network": [None]},
     ],
 )
 def test_a_varied_table_wipes_no_key_that_is_varied_in_it(vary):

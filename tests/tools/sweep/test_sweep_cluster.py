@@ -1,6 +1,7 @@
 """Sweeps on a real Dask scheduler and workers, each a process of its own on loopback."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ from types import SimpleNamespace
 import psutil
 import pyarrow.parquet as pq
 import pytest
+from distributed import Client
 
 import gridsieve
 from gridsieve import plugins
@@ -112,6 +114,38 @@ def test_a_frozen_worker_costs_time_and_not_the_sweep(shell, tmp_path_factory, m
             next(workers[p.pid] for p in parents if p.pid in workers).send_signal(signal.SIGSTOP)
             said = process.communicate()
     assert process.returncode == 0, said
+
+
+def test_workers_that_die_together_are_not_blamed_on_a_run(shell, cluster):
+    """The scheduler hears of each death only once it has passed the run on to the next."""
+    workers = {worker.pid: worker for worker in (cluster.worker() for _ in range(4))}
+    (shell.folder / "mine.py").write_text(STALLING)
+    command = "sweep", "small.toml", "--seeds=1", "--policy=mine.py:Mine", "--no-figures"
+    victim, notes = shell.folder / "victim", f"--set=control.options.notes={shell.folder}"
+    with Client(cluster.address, set_as_default=False) as client:
+        client.wait_for_workers(4)
+        pids = client.run(os.getpid)
+        with shell.start(*command, notes, "--out=far", "--scheduler", cluster.address) as process:
+            wait_for(lambda: victim.is_symlink() or process.poll() is not None)
+            for worker in workers.values():
+                worker.send_signal(signal.SIGSTOP)
+            while held := client.processing():
+                busiest = max(held, key=lambda one: len(held[one]))
+                workers[pids[busiest]].kill()
+                wait_for(lambda dead=busiest: dead not in client.processing())
+            cluster.worker()
+            said = process.communicate()
+    assert process.returncode == 0, said
+
+
+def test_but_a_run_that_kills_each_of_its_workers_is(shell, cluster):
+    workers = [cluster.worker().pid for _ in range(5)]
+    killing = f"[one.kill() for one in psutil.Process().parents() if one.pid in {workers}]"
+    text = STALLING.replace("notes = ", f"import psutil; {killing}; time.sleep(200) #")
+    (shell.folder / "mine.py").write_text(text)
+    command = "sweep", "small.toml", "--seeds=1", "--policy=mine.py:Mine", "--out=far"
+    said = shell(*command, "--scheduler", cluster.address, expect=3).stderr
+    assert "one run took down several workers" in said
 
 
 def test_a_frozen_scheduler_ends_the_sweep(shell, cluster, monkeypatch):

@@ -159,7 +159,7 @@ def test_the_interval_covers_the_true_mean_about_as_often_as_it_says():
 
 def test_none_in_twenty_is_not_certain():
     value, low, high = intervals.proportion(np.tile([[0], [1]], (20, 1, 1)))
-    assert (value, low, high) == (0, 0, pytest.approx(0.161, abs=0.001))
+    assert (value, low, high) == (0, 0, pytest.approx(0.168, abs=0.001))
 
 
 def test_a_sweep_runs_on_a_file_system_without_locks(shell, monkeypatch):

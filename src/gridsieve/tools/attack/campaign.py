@@ -12,6 +12,7 @@ from msgspec import Struct, structs
 from gridsieve import plugins
 from gridsieve.errors import InputError
 from gridsieve.records.info import as_json
+from gridsieve.runner.deputy import beside_threads
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import split
 from gridsieve.scenario.bursts import Cycle
@@ -71,6 +72,7 @@ class SearchOutcome(Struct, kw_only=True):
         return exit_code([*self.without_liars, *(one for each in attacks for one in each.failures)])
 
 
+@beside_threads
 @plugins.hosting()
 def search(
     scenario: Scenario,

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 from gridsieve import plugins
 from gridsieve.api import Source
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runner.deputy import beside_threads
 from gridsieve.system import temporary
 from gridsieve.system.workers import cores
 from gridsieve.tools.charts import Figure
@@ -57,6 +58,7 @@ class Sweep:
         return exit_code({found for name in columns for found in self.table[name].to_pylist()})
 
 
+@beside_threads
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -160,14 +162,14 @@ def _work(
         while waiting and len(running) < room:
             cell = waiting.popleft()
             try:
-                running[pool.submit(plan.scenario(cell))] = cell
+                running[pool.submit(cell, plan.scenario(cell))] = cell
             except InputError as error:  # this seed draws a scenario that cannot be run
                 yield cell, RunFigures(error=str(error))
         for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
-            cell, outcome = running.pop(future), future.result()
-            if data.is_sound(outcome):
-                yield cell, outcome
-            else:
+            cell = running.pop(future)
+            if pool.is_lost(cell, future) or not data.is_sound(future.result()):
                 waiting.appendleft(cell)
+            else:
+                yield cell, future.result()

@@ -31,6 +31,7 @@ _RAREST: Final = 1e-6  # the false positive rate that is drawn for none
 _LIARS: Final = ("liars", "no liar")
 _ATTACKS: Final = ("attacks", "no attack")
 _STEPS: Final = ("unsettled", "no step to measure")
+_EACH: Final = {"field": "series"}  # has a line of its own, though some share a color
 
 
 class Panel(NamedTuple):
@@ -74,14 +75,22 @@ class Arrangement:
         self.drawn = [self.label(row) for row in self.means[:_MOST_DRAWN]]
 
     def label(self, row: Row, without: str | None = None) -> str:
-        words = [
+        return self._words(row, [key for key in self._keys if key != without]) or self.name
+
+    def _words(self, row: Row, keys: list[str]) -> str:
+        return ", ".join(
             f"{key.rpartition('.')[2]} = {row[key]}"
             if key in self._numeric
             else str(self._short.get(row[key], row[key]))
-            for key in self._keys
-            if key != without
-        ]
-        return ", ".join(words) or self.name
+            for key in keys
+        )
+
+    def looks(self, row: Row) -> Row:
+        """A variant's color and shape. With several keys, the first has the color to itself."""
+        keys = [key for key in self._keys if key != self.along]
+        if len(keys) < 2:
+            return {}
+        return {"hue": self._words(row, keys[:1]), "form": self._words(row, keys[1:])}
 
     def notes(self) -> Iterator[str]:
         """What the figures do not show."""
@@ -115,6 +124,7 @@ class Arrangement:
                 "series": self.label(row, self.along),
                 "along": row[self.along] if self.along else 0,
                 "variant": self.label(row),
+                **self.looks(row),
                 **{to + end: row[name + end] for to, name in columns.items() for end in ENDS},
             }
             for row in self.means
@@ -125,7 +135,7 @@ def build(layout: Arrangement, roc: pa.Table, confusion: pa.Table) -> dict[str, 
     panels = {panel.file: _panel(layout, panel) for panel in PANELS}
     caption = (
         f"Means over {counted(layout.means[0]['runs'], 'seed')}, with {CONFIDENCE:.0%} "
-        "bootstrap intervals. n: runs that gave a value, where not all did."
+        "intervals. n: runs that gave a value, where not all did."
     )
     specs = {
         "overview": {
@@ -172,15 +182,15 @@ def _amount(field: str, title: str | None, **more: object) -> Spec:
 
 def _series(rows: list[Row], legend: bool = True) -> Spec:
     """Color and shape, in the order of the rows."""
-    names = list(dict.fromkeys(row["series"] for row in rows))
+    color, shape = ("hue", "form") if rows and "hue" in rows[0] else ("series", "series")
+    return {"color": _look(rows, color, legend), "shape": _look(rows, shape, legend)}
+
+
+def _look(rows: list[Row], field: str, legend: bool) -> Spec:
+    names = list(dict.fromkeys(row[field] for row in rows))
     columns = max(50 // (max(map(len, names), default=0) + 4), 1)
     key = {"orient": "bottom", "columns": columns, "labelLimit": _WIDTH, "symbolOpacity": 1}
-    look = {
-        "field": "series",
-        "scale": {"domain": names},
-        "legend": key if legend and names else None,
-    }
-    return {"color": look, "shape": look}
+    return {"field": field, "scale": {"domain": names}, "legend": key if legend and names else None}
 
 
 def _from_zero(rows: list[Row], field: str) -> Spec:
@@ -246,7 +256,7 @@ def _panel(layout: Arrangement, panel: Panel) -> Spec:
         across = _amount("x", layout.along, scale=scale | {"zero": False}, axis=axis)
         encoding = {"x": across, "y": amount}
         line = {"type": "line", "strokeWidth": 1.3}
-        layers.insert(0, {"mark": line, "encoding": {"color": series["color"]}})
+        layers.insert(0, {"mark": line, "encoding": {"color": series["color"], "detail": _EACH}})
         valued = {row["series"] for row in rows if not row["absent"]}
         lacking = [(row["absent"], row["series"]) for row in rows if row["series"] not in valued]
         title = _title(panel.title, lacking)
@@ -271,7 +281,7 @@ def _delay(layout: Arrangement) -> Spec:
         missed = mean["undetected"] and f"{mean['undetected'] / mean['attacks']:.0%} missed"
         row["note"] = ", ".join(filter(None, [layout.along and f"{row['along']:g}", missed]))
     series = _series(rows)
-    line = {"color": series["color"], "order": {"field": "along"}}
+    line = {"color": series["color"], "detail": _EACH, "order": {"field": "along"}}
     note = {"type": "text", "align": "left", "dx": 6, "dy": -7, "fontSize": 9, "color": SOFT}
     none = [
         (_why_absent(mean, "none detected", _ATTACKS), row["variant"])
@@ -319,7 +329,7 @@ def _curves(layout: Arrangement, roc: pa.Table) -> dict[str, Spec]:
             for place, row in enumerate(rows)
             if row[column] is not None and row["false_positive_rate"] is not None
         ]
-        # A color stands for the same variants as in the other figures. Dashes tell those apart.
+        # A color stands for one line of variants. Dashes tell those apart.
         series = _series(points)
         hues = [palette[line] for line in {one["series"]: one["line"] for one in points}.values()]
         color = series["color"] | {"scale": series["color"]["scale"] | {"range": hues or PALETTE}}

@@ -1,8 +1,9 @@
 """Confidence intervals. Runs are independent and their rounds are not, so runs are resampled."""
 
+import math
 import warnings
 from collections.abc import Callable
-from statistics import NormalDist
+from functools import cache
 from typing import Any, Final
 
 import numpy as np
@@ -13,6 +14,8 @@ CONFIDENCE: Final = 0.95
 ENDS: Final = ("", "_low", "_high")  # of the columns that hold an estimate and its interval
 
 _RESAMPLES: Final = 2000
+_TAIL_ROOTS: Final = 5  # of the number of trials, which is ten standard deviations or more
+_HALVINGS: Final = 32
 _BATCH_CELLS: Final = 1 << 22
 
 Estimate = tuple[Array, Array, Array]
@@ -46,14 +49,40 @@ def ratio(by_run: Array) -> Estimate:
 
 
 def proportion(by_run: Array) -> Estimate:
-    """A ratio of counts. Wilson's interval is the least that it gets, so 0 of 20 is not certain."""
+    """A ratio of counts. It gets the exact interval at least, so 0 of 20 is not certain."""
     value, low, high = ratio(by_run)
-    count = np.maximum(by_run[:, 1].sum(axis=0), 1)
-    spread = NormalDist().inv_cdf(0.5 + CONFIDENCE / 2) ** 2 / count
-    middle = (value + spread / 2) / (1 + spread)
-    reach = np.sqrt(spread * value * (1 - value) + spread**2 / 4) / (1 + spread)
-    low, high = np.fmin(low, middle - reach), np.fmax(high, middle + reach)
-    return value, np.clip(low, 0, value), np.clip(high, value, 1)
+    hits, trials = by_run.sum(axis=0).astype(int).tolist()
+    least, most = np.array(list(map(exact, hits, trials))).reshape(-1, 2).T
+    return value, np.clip(np.fmin(low, least), 0, value), np.clip(np.fmax(high, most), value, 1)
+
+
+def of_counts(counts: Array, low: float, high: float) -> tuple[float, float]:
+    """The interval of the runs' mean count. Resampling knows of no outcome that was not seen."""
+    if counts.max() <= 1:
+        return exact(int(counts.sum()), len(counts))
+    mean, unseen = counts.mean(), exact(0, len(counts))[1]
+    return max(min(low, mean - unseen), 0.0), max(high, mean + unseen)
+
+
+@cache
+def exact(hits: int, trials: int) -> tuple[float, float]:
+    """Clopper and Pearson's interval of a chance."""
+    return 1 - _greatest_chance(trials - hits, trials), _greatest_chance(hits, trials)
+
+
+def _greatest_chance(hits: int, trials: int) -> float:
+    """The one at which so few hits are just credible. Far fewer add nothing to the tail."""
+    if hits >= trials:
+        return 1.0
+    fewer = np.arange(max(hits - _TAIL_ROOTS * (math.isqrt(trials) + 1), 0), hits + 1)
+    gamma = np.vectorize(math.lgamma)
+    ways = gamma(trials + 1) - gamma(fewer + 1) - gamma(trials - fewer + 1)
+    low, high = hits / trials, 1.0
+    for _ in range(_HALVINGS):
+        chance = (low + high) / 2
+        tail = np.exp(ways + fewer * math.log(chance) + (trials - fewer) * math.log1p(-chance))
+        low, high = (chance, high) if tail.sum() > (1 - CONFIDENCE) / 2 else (low, chance)
+    return high
 
 
 def known(value: Any) -> Any:

@@ -22,6 +22,7 @@ from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain
 from gridsieve.scenario.model import Settings
+from gridsieve.scenario.overrides import outermost_first
 from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.system.version import build
 
@@ -67,7 +68,7 @@ class SweepPlan:
         self.vary = {key: _choices(key, values) for key, values in vary.items()}
         _check_size(seeds, self.vary, overrides)
         self.variants = [
-            dict(sorted(zip(self.vary, values, strict=True), key=_depth))
+            dict(zip(self.vary, values, strict=True))
             for values in itertools.product(*self.vary.values())
         ]
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
@@ -137,7 +138,7 @@ class SweepPlan:
         source = os.path.expanduser(str(self._source))  # once quoted, a shell would not
         source = f"./{source}" if source.startswith("-") else source
         words = ["gridsieve", "run", source, "--engine", "virtual"]
-        for key, value in (self._overrides | self.variants[cell.variant]).items():
+        for key, value in outermost_first(self._overrides | self.variants[cell.variant]).items():
             if key != "seed":
                 words += ["--set", f"{key}={settings.spell(value)}"]
         out = f"runs/replay-{cell.variant}-{cell.seed}"
@@ -146,7 +147,8 @@ class SweepPlan:
     def _load(
         self, changes: Mapping[str, object], notify: Callable[[str], None] | None = None
     ) -> Scenario:
-        return api.resolve(self._source, overrides={**self._overrides, **changes}, notify=notify)
+        ordered = outermost_first({**self._overrides, **changes})
+        return api.resolve(self._source, overrides=ordered, notify=notify)
 
     def _first_that_runs(
         self, variant: Mapping[str, object], seeds: int, notify: Callable[[str], None]
@@ -252,11 +254,6 @@ def _choices(key: str, values: Iterable[object]) -> list[object]:
     if any(value in choices[:place] for place, value in enumerate(choices)):
         raise InputError(f"--vary {key}: a value is given twice")
     return choices
-
-
-def _depth(setting: tuple[str, object]) -> int:
-    """A whole table is set before the keys in it, which it would wipe."""
-    return setting[0].count(".")
 
 
 def _check_size(seeds: int, vary: dict[str, list[object]], overrides: Mapping[str, object]) -> None:

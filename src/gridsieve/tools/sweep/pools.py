@@ -3,6 +3,8 @@
 import shutil
 import socket
 import time
+import uuid
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
@@ -15,6 +17,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import Scenario
 from gridsieve.system import workers
 from gridsieve.tools.sweep import trial
+from gridsieve.tools.sweep.plan import Cell
 from gridsieve.tools.sweep.trial import RunFigures, SweepJob
 
 if TYPE_CHECKING:
@@ -23,12 +26,14 @@ if TYPE_CHECKING:
 SCRATCH = ".gridsieve-runs"  # removed with all that is in it, so no user would choose this name
 KNOCK_SECONDS = 1.2  # a lost first packet is sent again after one
 CONNECT_SECONDS = 5
+MOST_STARTS = 4  # of one run, on workers that then die
 SILENT_SECONDS = 120  # for which a scheduler may not answer
 
 
 class Pool(NamedTuple):
-    submit: Callable[[Scenario], Future[RunFigures]]
+    submit: Callable[[Cell, Scenario], Future[RunFigures]]
     size: Callable[[], int]  # how many runs it can do at once, now
+    is_lost: Callable[[Cell, Future[RunFigures]], bool] = lambda cell, done: False  # with a worker
 
 
 @contextmanager
@@ -43,7 +48,7 @@ def local(count: int, folder: Path) -> Iterator[Pool]:
     scratch.mkdir(exist_ok=True)
     try:
         with workers.pool(partial(trial.attempt, scratch=scratch), count) as submit:
-            yield Pool(submit, lambda: count)
+            yield Pool(lambda _, scenario: submit(scenario), lambda: count)
     finally:
         shutil.rmtree(scratch, ignore_errors=True)  # a killed worker's children may still write
 
@@ -90,8 +95,20 @@ def cluster(
             raise SimulatorError(f"{address} has had no workers for {wait_s:g} s")
         return int(threads)
 
+    def submit(cell: Cell, scenario: Scenario) -> Future[RunFigures]:
+        submitted: Future[RunFigures] = executor.submit(_on_worker, job_of(scenario), topic, cell)
+        return submitted
+
+    def is_lost(cell: Cell, done: Future[RunFigures]) -> bool:
+        """Dask also blames a run for each dead worker that it was only assigned to."""
+        if isinstance(done.exception(), distributed.KilledWorker):
+            return starts[cell] < MOST_STARTS
+        return False
+
+    topic, starts = f"gridsieve-{uuid.uuid4().hex}", Counter[Cell]()
     try:
-        yield Pool(lambda scenario: executor.submit(_on_worker, job_of(scenario)), size)
+        client.subscribe_topic(topic, lambda event: starts.update([Cell(*event[1]["cell"])]))
+        yield Pool(submit, size, is_lost)
     except distributed.KilledWorker as error:
         raise SimulatorError(f"one run took down several workers in turn: {error}") from None
     finally:
@@ -130,7 +147,9 @@ def _connect(address: str) -> "Client":
     return made.result()
 
 
-def _on_worker(job: SweepJob) -> RunFigures:
+def _on_worker(job: SweepJob, topic: str, cell: Cell) -> RunFigures:
     import distributed
 
-    return trial.attempt_elsewhere(job, Path(distributed.get_worker().local_directory).absolute())
+    worker = distributed.get_worker()
+    worker.log_event(topic, {"cell": list(cell)})
+    return trial.attempt_elsewhere(job, Path(worker.local_directory).absolute())

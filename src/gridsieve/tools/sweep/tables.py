@@ -24,6 +24,7 @@ MEASURED = {
     if field.type in _ARROW
 }
 FIGURES = [*(f"judged_{promise}" for promise in PROMISES), *MEASURED]
+_COUNTS = "uncaught", "undetected", "false_isolations", "false_alarms", "unsettled", "incidents"
 
 
 def _estimates(*names: str) -> dict[str, pa.DataType]:
@@ -80,6 +81,9 @@ def means(plan: SweepPlan, table: pa.Table) -> pa.Table:
     by_run = np.stack([np.where(given, values, 0), given], axis=2)
     estimates = np.array([intervals.ratio(variant) for variant in by_run])
     counts = given.sum(axis=1)
+    for variant, place in zip(*np.nonzero(counts * np.isin(FIGURES, _COUNTS)), strict=True):
+        seen, ends = values[variant, :, place], estimates[variant, 1:, place]
+        ends[:] = intervals.of_counts(seen[~np.isnan(seen)], *ends)
     estimates[:, 1:] = np.where(counts[:, None] > 1, estimates[:, 1:], np.nan)
     for place, name in enumerate(FIGURES):
         for end, column in zip(intervals.ENDS, estimates[..., place].T, strict=True):
