@@ -19,8 +19,8 @@ import mended_sensors
 from msgspec.structs import replace
 
 from gridsieve import scenario
-from gridsieve.judge import assumptions, faults, setting
-from gridsieve.judge.promises import agreement, duties, hold, stale
+from gridsieve.judge import assumptions, faults
+from gridsieve.judge.promises import agreement, duties, hold
 from gridsieve.judge.promises import range as ranges
 from gridsieve.scenario.model import Event
 from gridsieve.system import workers
@@ -55,9 +55,6 @@ JUDGES = {
     "own_readings": patch.object(faults, "MENDING", 0),
     "commit_at_once": edited(hold.Hold, "_holding", "troubled, NOTICE", "troubled, 1"),
     "one_sync": edited(duties.Duties, "_expect_sync", "2 * slowest", "slowest"),
-    "faulty": edited(stale.Stale, "_blame", "faulty & ~plausible", "faulty"),
-    "size": patch.object(setting, "MOST_CONTROLLERS", 10**6),
-    "span": patch.object(setting, "HOPS", 100),
     "stir": edited(agreement.Agreement, "_gauge", "_widened(chunk, limit)", "limit"),
     "minority": patch.dict(assumptions._RESTS_ON, minority=["caught"]),
 }

@@ -165,8 +165,6 @@ STILL_HIDDEN = {  # the promise as it is stated allows these, and the verdict sh
     twitches: lambda verdict: verdict.excursion.sent > 0.005,
     commits_late: lambda verdict: took(verdict, "hold", "a disk's recovery") == 19,
     waits_for_a_second_sync: lambda verdict: took(verdict, "caught", "is isolated") > 20,
-    never_steers_65: lambda verdict: untested(verdict, "size"),
-    never_steers_9_hops: lambda verdict: untested(verdict, "span"),
     never_steers_under_moving_loads: untested,
     never_steers_beside_half: lambda verdict: untested(verdict, "minority"),
 }

@@ -69,12 +69,9 @@ def test_range_needs_a_healthy_majority_only_on_links_that_are_not_robust():
     assert left(*events[:2], liar(100, "i/7"), event(50, "crash", "i/7"), isle=robust) == []
 
 
-@pytest.mark.parametrize(
-    ("size", "reach", "expected"),
-    [(17, 1, []), (18, 1, ["span"]), (64, 4, []), (65, 4, ["size"])],
-)
-def test_size_and_span(size, reach, expected):
-    assert [name for name, *_ in left(isle=island("i", size, reach))] == expected
+@pytest.mark.parametrize(("size", "reach"), [(18, 1), (65, 4)])
+def test_no_size_or_span_is_assumed(size, reach):
+    assert left(isle=island("i", size, reach)) == []
 
 
 def test_load_is_the_total_over_the_ratings():
@@ -263,7 +260,7 @@ def test_a_slow_disk_delays_an_isolation_by_no_more_than_it_must(tmp_path, delay
 
 def test_one_link_is_enough_even_while_it_is_cut():
     assert left(event(100, "cut", "i/0"), isle=island("i", 2, 1)) == []
-    assert left(isle=island("i", 3, 1) | {"links": [["0", "1"]]}) == [("span", 0, 1000)]
+    assert left(isle=island("i", 3, 1) | {"links": [["0", "1"]]}) == []
 
 
 def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(tmp_path):

@@ -15,7 +15,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from outside_grid import Grid
 from scipy.optimize import LinearConstraint, milp
-from scipy.sparse.csgraph import connected_components, shortest_path
+from scipy.sparse.csgraph import connected_components
 
 COLUMNS = {
     "rounds": "round node status est_voltage est_share asked_share setpoint committed heard "
@@ -398,7 +398,6 @@ class Island:
         mostly_healthy = (self.healthy.mean(axis=1) > 0.5) | (seeming.mean(axis=1) > 0.5) & ~beset
         self.assumed_for_range = ~crowded.any(axis=1) & (self.robust | mostly_healthy)
         self.majority = 2 * self.size > len(self.nodes)
-        self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
 
     def extremes(self, what: str) -> np.ndarray:
         """The least and the greatest voltage or share within each round, by round and bus."""

@@ -164,11 +164,11 @@ def overloaded(isle: Island, others: np.ndarray) -> np.ndarray:
 def agreement_binds(isle: Island) -> np.ndarray:
     """By round: the part of the nodes that it binds."""
     free_to_differ = sum(part.during * ~binds(part) * part.own.mean() for part in isle.sections())
-    return (1 - free_to_differ) * (isle.quiet & isle.few & isle.covered)
+    return (1 - free_to_differ) * (isle.quiet & isle.few)
 
 
 def binds(part: Island) -> np.ndarray:
-    return part.during & part.quiet & part.assumed & part.covered & part.grid.bearable
+    return part.during & part.quiet & part.assumed & part.grid.bearable
 
 
 def agreement(isle: Island) -> Iterator[str]:

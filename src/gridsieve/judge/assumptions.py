@@ -16,8 +16,6 @@ _RESTS_ON = {
     "section_minority": ["agreement"],
     "watchers": ["agreement"],
     "healthy_majority": ["range"],
-    "size": ["agreement"],
-    "span": ["agreement"],
     "load": ["agreement"],
     "plant_rows": ["range", "safe"],
 }

@@ -6,11 +6,9 @@ from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
 from gridsieve.judge.grid import StatedGrid
-from gridsieve.judge.terms import HOPS, LINGERING, NEVER, START_UP, Array
+from gridsieve.judge.terms import LINGERING, NEVER, START_UP, Array
 from gridsieve.judge.timeline import Timeline
 from gridsieve.scenario.robustness import is_robust
-
-MOST_CONTROLLERS = 64
 
 
 class Setting:
@@ -30,7 +28,7 @@ class Setting:
         self.first_attack = min(attacks, default=NEVER)
 
         # For each assumption on the graph and who is compromised: the stretches that leave it.
-        graph, always = self.graph, np.ones(len(timeline.starts), bool)
+        graph = self.graph
         self.robust = is_robust(case.island, case.settings.control.f)
         looks_inside = 2 * timeline.harmless.sum(axis=1) > graph.size
         looks_inside &= ~self._crowding(timeline.harmless)["neighbors"]
@@ -38,8 +36,6 @@ class Setting:
             "healthy_majority": (2 * timeline.healthy.sum(axis=1) <= graph.size)
             & ~looks_inside
             & (not self.robust),
-            "size": always & (graph.size > MOST_CONTROLLERS),
-            "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),
         }
         self.inside = ~self.left["neighbors"] & ~self.left["minority"]
         # The same, if a node whose sensor was lately mended still counts as compromised.
@@ -82,14 +78,10 @@ class Setting:
         if assumption == "minority":
             name = graph.names[self._outnumbered(healthy, [stretch])[0].argmax()]
             return f"half or more of the nodes in reach of {name} are compromised"
-        if assumption == "healthy_majority":
-            return (
-                f"{np.count_nonzero(~healthy[stretch])} of its {graph.size} nodes are compromised,"
-                f" and its links are not {self.case.settings.control.f + 1}-robust"
-            )
-        if assumption == "size":
-            return f"it has {graph.size} controllers, more than {MOST_CONTROLLERS}"
-        return f"its links span more than {HOPS} hops"
+        return (
+            f"{np.count_nonzero(~healthy[stretch])} of its {graph.size} nodes are compromised,"
+            f" and its links are not {self.case.settings.control.f + 1}-robust"
+        )
 
     def _compromised_neighbors(self, healthy: Array) -> Array:
         """By stretch: how many each healthy node has."""

@@ -14,7 +14,7 @@ from gridsieve.scenario import split
 from gridsieve.scenario.conditions import conditions
 
 ROUNDS = 60
-JUDGED = {"load", "neighbors", "minority", "healthy_majority", "size", "span"}
+JUDGED = {"load", "neighbors", "minority", "healthy_majority"}
 
 
 def site(*buses, ohm=0.02, **tables):

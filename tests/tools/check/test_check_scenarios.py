@@ -164,9 +164,9 @@ def test_a_reinstated_node_is_healthy_again_and_a_full_disk_is_outside():
     assert stretches(found) == [("neighbors", 100, 300), ("disk", 600, 700)]
 
 
-def test_a_long_island_is_outside_size_and_span():
+def test_a_long_island_leaves_no_assumption_and_is_advised_more_links():
     found, _ = analysed(island_of(nx.circular_ladder_graph(33)))
-    assert stretches(found) == [("size", 0, 1000), ("span", 0, 1000)]
+    assert stretches(found) == []
     assert [mend.goal for mend in found.mends] == ["span"]
 
 

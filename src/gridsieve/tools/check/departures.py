@@ -11,7 +11,7 @@ from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.disks import Syncs
 from gridsieve.judge.grid import LOADING, Loads, StatedGrid
 from gridsieve.judge.measured import FaultSpan
-from gridsieve.judge.setting import MOST_CONTROLLERS, Setting
+from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HOPS, NEVER, QUIET, Array
 from gridsieve.records.info import RunInfo
 from gridsieve.scenario.conditions import changes
@@ -30,7 +30,8 @@ __all__ = [
     "stopped",
 ]
 
-MOST_HOPS = HOPS
+MOST_CONTROLLERS = 64  # in an island that is tried, or drawn
+MOST_HOPS = HOPS  # the news of an isolation is promised to go this far
 MOST_LOAD = LOADING
 
 State = dict[Assumption, str]  # what is wrong, in words

@@ -7,12 +7,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.judge.setting import MOST_CONTROLLERS
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.scenario import events, series
 from gridsieve.scenario.model import Control, Island, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.scenario.schedule import Schedule
+from gridsieve.tools.check.departures import MOST_CONTROLLERS
 from gridsieve.tools.check.result import Rehearsal
 from gridsieve.tools.scratch import logged_grid, scratch_verdict
 
@@ -34,7 +34,7 @@ def affordable_rounds(scenario: Scenario) -> int:
 
 
 def is_tried(control: Control, island: Island) -> bool:
-    """Whether the promises are made of this island."""
+    """A larger island would take too long."""
     return control.policy == "screened" and island.size <= MOST_CONTROLLERS
 
 

@@ -16,8 +16,6 @@ Assumption = Literal[
     "connected",
     "disk",
     "unlinked",
-    "size",
-    "span",
     "load",
     "steady_state",
 ]

@@ -41,8 +41,6 @@ AT_STAKE: dict[Assumption, str] = {
     "connected": "agreement between the pieces",
     "disk": "safe, and the grid's part of agreement",
     "unlinked": "safe, and the grid's part of agreement",
-    "size": "agreement",
-    "span": "agreement",
     "load": "agreement and safe",
     "steady_state": "safe",
 }
