@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
+from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.load_flow import SectionFlow
@@ -54,7 +55,9 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
         floor = np.where(free, (-most).clip(floor, ceiling), floor)
         ceiling = np.where(free, np.inf, ceiling)
     sources = _Sources(
-        setpoint=np.where(free, own_limit - way * sheet.voltage_error, flow.setpoints[wanted]),
+        setpoint=np.where(
+            free, own_limit - way * sheet.voltage_error, flow.setpoints[wanted].round(4)
+        ),
         droop=np.where(free, _STIFF, sheet.droop),
         floor=floor,
         ceiling=ceiling,
@@ -63,12 +66,16 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
     buses = flow.buses[wanted]
     loads_kw = np.array([kw[rows] * buses for kw in now[:3]])
     voltage = np.empty(buses.shape)
-    wirings, wiring = np.unique(now.line_closed[rows], axis=0, return_inverse=True)
-    for number, closed in enumerate(wirings):
-        lines, same = grid.laplacian(closed), np.flatnonzero(wiring.ravel() == number)
-        for part in np.array_split(same, 1 + len(same) * lines.size // _CELLS):
+    closed = now.line_closed[rows]
+    inputs = np.hstack([*sources, *loads_kw, closed])
+    is_new = np.append(True, (inputs[1:] != inputs[:-1]).any(axis=1))  # most rounds repeat one
+    for wiring in np.unique(closed, axis=0):
+        lines = grid.laplacian(wiring)
+        same = np.flatnonzero(is_new & (closed == wiring).all(axis=1))
+        for part in np.array_split(same, min(1 + len(same) * lines.size // _CELLS, len(same))):
             own = _Sources(*(values[part] for values in sources))
             voltage[part] = _solve(lines, loads_kw[:, part], own, own_limit, grid.smallest_kw)
+    voltage = voltage[windows.latest(is_new)]
     unsure = settings.sensors.line_error * np.abs(voltage - own_limit)
     fails = (way * (voltage - other_limit) < unsure) & buses & grid.is_bus
     holding = way * (voltage[:, : free.shape[1]] - sources.setpoint) > -2 * _STIFF

@@ -12,8 +12,8 @@ from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     NOTICE,
+    OK,
     QUIET,
-    SENSOR_FAULT,
     STALE,
     SUSPECT,
     TIMELY,
@@ -143,9 +143,8 @@ class Stale(Check):
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
         # that says so may arrive after they have returned.
         beset = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
-        misled = windows.lately(beset, TIMELY) & windows.lately(
-            chunk.status == SENSOR_FAULT, NOTICE
-        )
+        says_so = chunk.present & (chunk.status != OK)  # another status may hide `sensor_fault`
+        misled = windows.lately(beset, TIMELY) & windows.lately(says_so, NOTICE)
         exceptions = [("misled", misled[:, graph.subject] & faulty & ~silent & ~clean[:, None])]
         # A real link is late by a few rounds now and then, and nothing records that.
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE) | self.setting.case.live
