@@ -9,6 +9,7 @@ from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
 from gridsieve.tools import summary
 from gridsieve.tools.archive import Archive
+from gridsieve.tools.explain import explain
 
 PORT, STBD = ["i/a", "i/b", "i/c"], ["i/d", "i/e", "i/f"]
 TIE = {"at": 220, "until": 700, "do": "line", "lines": [["i/port", "i/stbd"]]}
@@ -203,5 +204,7 @@ def test_a_contact_that_shows_a_loaded_line_open_must_be_named(tmp_path):
     run = sail(tmp_path, event(300, "sensor", "i/d", sensor="contact", fault="dead"))
     holds(run)
     assert run.judge().promises["caught"] == "held"
+    told = explain(run.path, "i/d").text
+    assert "contacts were dead from round 300" in told and "droop line" not in told
     run.set("verdicts", "subject == 'i/d' and verdict == 'faulty'", verdict="suspect")
     fails(run, "caught", "rounds until a sensor is faulty")

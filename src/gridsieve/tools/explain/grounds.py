@@ -31,6 +31,8 @@ def grounds(
     sensed = _rows(archived, "plant", node, round)
     site = commission.sites(archived.settings, archived.island)[archived.island.nodes.index(node)]
     errors = _sensor_errors(site.make.accuracy, sensed)
+    if reason == BROKEN.reason and (contact := _broken_contact(archived, node, round)):
+        return [contact, *errors]
     if reason == BROKEN.reason and site.index >= site.grid.converters:
         words = "A meter doubts a voltage that is dead, never changes or is at odds with its lines."
         return [words, *errors]
@@ -67,6 +69,17 @@ def _accusers(archived: IslandArchive, charges: Charges, round: int) -> list[str
     }
     listed = ", ".join(name + mark for name, mark in sorted(accusers.items())) or "nobody"
     return [f"With f = {archived.settings.control.f}, the stores hold isolations by {listed}."]
+
+
+def _broken_contact(archived: IslandArchive, node: str, round: int) -> str:
+    for hit in reversed(archived.hits.get(node, [])):
+        lately = hit.round <= round and (hit.until or round) >= round - READING_LIFE_ROUNDS
+        if lately and hit.do == "sensor" and "contact" in hit.what:
+            return (
+                f"Its breaker contacts were {hit.kind} from round {hit.round}. A node doubts "
+                "contacts that its lines' currents, or the other watchers, contradict."
+            )
+    return ""
 
 
 def _droop_line(make: Make, sensed: list[Row]) -> list[str]:
