@@ -373,6 +373,14 @@ def test_the_user_is_told_how_many_hosts_are_behind_and_which_held_them_up_most(
     assert laggards.words(0.0) == "2.0 s behind, held back by host 2 (c) (3 hosts are behind)"
 
 
+def test_code_that_stands_still_is_named_before_its_round_ends():
+    watch = LagWatch(0.01)
+    watch.marks(50, 1.0)
+    assert watch.behind().cause(["a"]) == "this machine"
+    watch.awaits("isle/0")
+    assert watch.behind().cause(["a"]) == "the code of isle/0"
+
+
 def test_a_host_that_has_skipped_is_no_longer_taken_to_be_behind():
     watch = LagWatch(0.01)
     watch.marks(102, 11.0)

@@ -23,6 +23,7 @@ class LagWatch:
         # Since it was last close to the wall clock:
         self._worst_s = 0.0
         self._blame = Blame(1000 * period)
+        self._awaited = ""  # the node whose long round has not been charged yet
         self._laggards = Counter[int]()  # how often each host of the cell held time up
 
     def marks(
@@ -52,6 +53,12 @@ class LagWatch:
 
     def charge(self, overrun: Overrun) -> None:
         self._blame.add(overrun)
+        if overrun.node == self._awaited:
+            self._awaited = ""
+
+    def awaits(self, node: str) -> None:
+        """Time stands still for this node's own code, as at a breakpoint."""
+        self._awaited = node
 
     def blame(self, laggard: int | None) -> None:
         """Call this at even intervals, with the other host that time is waiting for."""
@@ -64,7 +71,7 @@ class LagWatch:
             self._laggards.clear()
             return None
         self._worst_s = max(self._worst_s, self._lag_s)
-        node = self._blame.culprit(self._worst_s)
+        node = self._awaited or self._blame.culprit(self._worst_s)
         host = max(self._laggards, key=self._laggards.__getitem__, default=self._host)
         return Behind(self._looked.round, host, round(self._lag_s, 3), node)
 

@@ -306,6 +306,7 @@ class Supervision:
                     shown.append(Note(seen.round, text))
                 case Unfinished():  # else a host that failed would hide a hang for that much longer
                     recorder.add(seen)
+                    self._lag.awaits(seen.node)
                     self._cut_due = time.monotonic()
                 case Heard():
                     recorder.add(seen)
