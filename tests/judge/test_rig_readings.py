@@ -51,6 +51,7 @@ def test_a_load_that_is_switched_at_the_bench_is_a_stir(tmp_path, sensors, scale
     verdict = as_rig(tmp_path, *steps, sensors=sensors).judge()
     assert (verdict.status, verdict.promises["agreement"]) == ("held", "held")
     assert 0.3 < verdict.judged["agreement"] <= 0.5
+    assert any("moved as if a load had" in note for note in verdict.notes)
 
 
 @pytest.mark.parametrize("scales", [{}, CHANGEOVER], ids=["at rest", "changeover"])

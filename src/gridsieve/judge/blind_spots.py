@@ -12,6 +12,10 @@ _IMBALANCE = (
     "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
     "current. If it is a load, the plant must return it as `own_load_a` or the like."
 )
+_RIG_LOADS = (
+    "In {} quiet rounds, the readings of {} moved as if a load had, which widened `agreement`. "
+    "Nothing records a rig's loads, and a grid that rings reads the same."
+)
 _HANG = (
     "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
     "have left no trace."
@@ -22,15 +26,21 @@ class BlindSpots:
     def __init__(self, setting: Setting) -> None:
         self._setting = setting
         self._imbalance = np.zeros(len(setting.grid.names))  # by bus: the most after start-up
+        self._stirred = 0  # a rig's quiet rounds
 
     def see(self, chunk: Chunk) -> None:
+        if self._setting.case.settings.rig:
+            self._stirred += int((chunk.quiet & (chunk.loads.stir > CALM))[chunk.new].sum())
         if isinstance(chunk.loads, CustomLoads):
             drawn, unsure = chunk.loads.imbalance
             sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
             self._imbalance = np.fmax(self._imbalance, sure[chunk.new].max(axis=0))
 
     def notes(self, *, grid_failed: bool) -> list[str]:
-        return [*(self._imbalances() if grid_failed else ()), *self._hangs()]
+        notes = self._imbalances() if grid_failed else []
+        if self._stirred:
+            notes.append(_RIG_LOADS.format(self._stirred, self._setting.case.island.name))
+        return notes + self._hangs()
 
     def _imbalances(self) -> list[str]:
         grid, bus = self._setting.grid, int(self._imbalance.argmax())
