@@ -19,3 +19,8 @@ With a split allowed, the old judge compared shares across an open tie, averaged
 An island that is not split has one column in each of these arrays, so it pays next to nothing.
 
 `stale` had looked only at marks across rough links, since it could lay no other to lateness. The 200 rounds after a switching now count in the same way, under a clause of their own.
+
+## Which breakers must be seen
+
+My first assumption asked for a healthy majority of watchers at every breaker that bounds a section or has a false watcher. A second checker that knew no such assumption agreed on every promise of 500 fuzzed splits, but showed what that cost.
+One broken contact in a meshed grid could leave all 18 nodes unjudged for a whole run, although no single breaker could part them. So the judge now opens and closes all breakers that are in doubt for a piece, and asks only whether that changes who is in the node's section.

@@ -208,3 +208,11 @@ def test_a_contact_that_shows_a_loaded_line_open_must_be_named(tmp_path):
     assert "contacts were dead from round 300" in told and "droop line" not in told
     run.set("verdicts", "subject == 'i/d' and verdict == 'faulty'", verdict="suspect")
     fails(run, "caught", "rounds until a sensor is faulty")
+
+
+def test_a_breaker_in_doubt_excuses_nothing_if_no_section_hangs_on_it(tmp_path):
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d"]
+    isle["lines"].append({"from": "a", "to": "f", "ohm": 0.01})
+    verdict = calm(tmp_path / "run", lies("feign", "i/d"), isle=isle).judge()
+    assert (left(verdict), verdict.promises["agreement"]) == (set(), "held")

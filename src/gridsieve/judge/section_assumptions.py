@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from gridsieve.judge.graph import together
 from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import Array
 from gridsieve.judge.timeline import Timeline
+
+_OPEN = 2
 
 
 def outnumbered(sections: Sections, timeline: Timeline, stretch: Array) -> Array:
@@ -23,33 +24,47 @@ def outnumbered(sections: Sections, timeline: Timeline, stretch: Array) -> Array
     return sections.of_nodes(left & ~sections.dead & sections.split[:, None])
 
 
-def unwatched(grid: StatedGrid, sections: Sections, timeline: Timeline, stretch: Array) -> Array:
-    """Where a piece cannot know the state of a breaker of its section.
+def unwatched(
+    grid: StatedGrid, sections: Sections, timeline: Timeline, stretch: Array, switched: Array
+) -> Array:
+    """Where a healthy node cannot know which nodes are in its section.
 
-    If one bounds the section, or has a watcher in reach whose word is false, the piece's healthy
-    watchers must outnumber those.
+    ``switched`` says by round and line: 0 if it has never opened, 1 if it has closed again, and
+    2 if it is open.
     """
-    healthy = (timeline.healthy & timeline.running)[stretch]
-    false = (timeline.miscounts & timeline.running)[stretch]
-    found = np.zeros(healthy.shape, bool)
-    if not (sections.split.any() or false.any()):
+    found = np.zeros((len(stretch), len(grid.is_converter)), bool)
+    rows = np.flatnonzero(switched.any(axis=1) | timeline.miscounts[stretch].any(axis=1))
+    if not len(rows):
         return found
-    labels = np.broadcast_to(sections.labels, (len(stretch), len(grid.names)))
-    own, piece, reach = (
-        sections.of_nodes(labels),
-        timeline.piece[stretch],
-        timeline.paths[1][stretch],
-    )
-    for breaker in grid.breakers:
-        watches = np.isin(np.arange(healthy.shape[1]), breaker.watchers)
-        one, other = (labels[:, [end]] for end in breaker.ends)
-        if (one != other).any() or (false & watches).any():
-            wrong = together(reach, false & watches)
-            matters = ((own == one) | (own == other)) & ((one != other) | (wrong > 0))
-            found |= matters & (together(piece, healthy & watches) <= wrong)
+    states, which = np.unique(np.c_[stretch[rows], switched[rows]], axis=0, return_inverse=True)
+    unsure = np.array([_unsure(grid, timeline, state[0], state[1:]) for state in states])
+    found[rows] = unsure[which.ravel()] & (timeline.piece_size[stretch[rows]] > 1)  # else it holds
+    healthy = timeline.healthy[stretch]
     found &= healthy & ~sections.of_nodes(sections.dead)
     # A section's own figures stand at its first node, which need not be healthy.
-    result: Array = found | ~healthy & sections.of_nodes(
-        sections.reduce(np.logical_or, found, False)
-    )
+    of_section = sections.of_nodes(sections.reduce(np.logical_or, found, False))
+    result: Array = found | (~healthy & of_section)
     return result
+
+
+def _unsure(grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array) -> Array:
+    """By node: whether the breakers that are in doubt for its piece could change its section.
+
+    One is in doubt if it has ever opened or has a false watcher in reach, unless the piece has more
+    healthy watchers than those.
+    """
+    running, piece = timeline.running[stretch], timeline.piece[stretch]
+    reach, nodes = timeline.paths[1][stretch], np.arange(len(piece))
+    sure = (piece[:, None] == piece) & timeline.healthy[stretch] & running
+    false = (reach[:, None] == reach) & timeline.miscounts[stretch] & running
+    in_doubt = np.zeros((len(piece), len(switched)), bool)  # by node and line
+    for breaker in grid.breakers:
+        lines = list(breaker.lines)
+        right, wrong = (voters[:, breaker.watchers].sum(axis=1) for voters in (sure, false))
+        in_doubt[:, lines] = ((right <= wrong) & ((wrong > 0) | switched[lines].any()))[:, None]
+    closed = switched < _OPEN
+    least, most = (
+        grid.labels(wiring)[:, nodes] for wiring in (closed & ~in_doubt, closed | in_doubt)
+    )
+    mates = [labels == labels[nodes, nodes, None] for labels in (least, most)]
+    return np.asarray((mates[0] != mates[1]).any(axis=1))
