@@ -247,6 +247,7 @@ def test_a_fault_that_never_happened_is_inconclusive(run):
 
 def test_so_is_a_hijack_that_never_lied(run):
     run.set("events", "event == 1", first_lie=np.nan)
+    run.drop("claims", "event == 1")
     inconclusive(run, "never sent a false value")
 
 

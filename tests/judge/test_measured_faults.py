@@ -269,7 +269,8 @@ def test_agreement_is_not_judged_while_a_measured_fault_stops_every_node(still):
 def test_a_hijack_due_on_a_lost_node_tests_nothing_and_makes_no_isolation_false(run):
     run.drop("rounds", rows("isle/0", 445, 1199))
     run.drop("events", "event == 1")
-    run.drop("lies", "event == 1")
+    for table in ("lies", "claims"):
+        run.drop(table, "event == 1")
     run.remove("state/isle/0")
     assert run.judge().false_isolations == 4
     run.measure("lost", 445, None, "isle/0", detail="host")

@@ -150,10 +150,14 @@ def converters(isle: Island) -> Iterator[str]:
     followed = isle.column["followed"]
     stopped = ~lately(isle.alive | ~isle.running & isle.alive, 3 if isle.folder.virtual else 15)
     yield from first(isle, moved(followed) & stopped, "a stopped node's converter moves")
+    spoofed = np.zeros_like(stopped)  # that moves the setpoint too
+    for event in isle.of("hijack"):
+        spoofed[event["round"] : event["until"], event["i"]] |= event["kind"] == "spoof"
     for event in isle.of("hijack"):
         at = np.s_[event["round"] : event["until"], event["i"]]
         if event["kind"] == "drive" and isle.running[at].all() and len(followed[at]) > 20:
-            held = np.isclose(followed[at][20:], event["spec"]["options"]["setpoint"], 0, STEP)
+            wanted = event["spec"]["options"]["setpoint"]
+            held = (np.isclose(followed[at], wanted, 0, STEP) | lately(spoofed, 2)[at])[20:]
             if not held.all() or event["first_lie"] != event["round"]:
                 yield f"the converter of {event['node']} is not as event {event['event']} says"
 

@@ -16,6 +16,10 @@ def window(values: np.ndarray, rounds: int = 200):
     return pd.DataFrame(values).rolling(rounds + 1, min_periods=1)
 
 
+def set_of(names: str | list[str]) -> set[str]:
+    return {names} if isinstance(names, str) else set(names)
+
+
 class Setting:
     """A value by round and bus. Of events and profile rows, the latest holds."""
 
@@ -75,15 +79,28 @@ class Grid:
             [self.place[f"{spec['name']}/{line[end]}"] for end in ("from", "to")]
             for line in spec["lines"]
         ]
-        for event in events:
-            when, bus = slice(event["round"], event["until"]), self.place[event["node"]]
+
+        def lasts(event, key, named) -> slice:
+            """One without an end lasts until a `restore` names its node or its line."""
+            orders = (one for one in events if one["do"] == "restore")
+            orders = [
+                one["round"] for one in orders if named in map(set_of, one["spec"].get(key, []))
+            ]
+            restored = min((at for at in orders if at > event["round"]), default=None)
+            return slice(
+                event["round"], event["until"] or (restored if event["do"] != "load" else None)
+            )
+
+        for event in (one for one in events if one["do"] != "restore"):
+            when, bus = lasts(event, "nodes", {event["node"]}), self.place[event["node"]]
             for key in {"scale", "min_kw", "max_kw"} & set(event["spec"]):
                 change(key, bus, event["round"], value=event["spec"][key], when=when)
             if event["do"] == "trip":
                 self.tripped[when, bus] = True
             for pair in event["spec"].get("lines", []):
                 ends = {self.place.get(name) for name in pair}
-                self.closed[when, [set(line) == ends for line in self.ends]] = False
+                opened = [set(line) == ends for line in self.ends]
+                self.closed[lasts(event, "lines", set(pair)), opened] = False
         for series in folder.scenario.get("series", []):
             if driven := [self.place[name] for name in series["nodes"] if name in self.place]:
                 since, values = self._follow(folder.path, series)

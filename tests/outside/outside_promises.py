@@ -355,7 +355,7 @@ def without_cause(isle: Island) -> Iterator[str]:
     grid = isle.grid
     step = (abs(np.diff(grid.moving, axis=0, prepend=grid.moving[:1])) > 0.05).any(axis=1)
     for event in isle.events:
-        if event["do"] in ("trip", "line") or event["kind"] in {*DRIVES, "spoof"}:
+        if event["do"] in ("trip", "line", "restore") or event["kind"] in {*DRIVES, "spoof"}:
             step |= np.isin(np.arange(isle.rounds), [event["round"], event["until"] or -1])
     for what, out in outside_limits(isle).items():
         caused = np.zeros_like(out)

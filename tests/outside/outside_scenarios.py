@@ -203,3 +203,11 @@ SPLITS = {
 for label, events in SPLITS.items():
     add(f"split-{label}", TIE, *events, island=SHIP)
 add("split-dynamics", TIE, LIAR, island=SHIP | {"dynamics": True})
+add(
+    "split-restored",
+    {"at": 300, "do": "line", "lines": TIE["lines"]},
+    event("trip", [0]),
+    {"at": 600, "do": "restore", "lines": [["w/7", "w/6"]]},
+    event("restore", [0], 650),
+    island=SHIP,
+)
