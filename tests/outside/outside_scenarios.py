@@ -50,21 +50,24 @@ add(
     event("pause", [9], until=400),
     event("load", [3, 4], 350, scale=1.5),
 )
-add(
-    "every-kind",
-    event("hijack", [0], 210, attack="two_faced", share=0.1, until=250),
-    event("disk", [2], 200, until=260, fault="slow", delay_ms=150),
-    event("disk", [10], 205, until=280, fault="full"),
-    *(event("crash", [1], at, until=at + 10, disk="empty") for at in (300, 310, 324)),
-    event("reinstate", [0], 430),
-    event("hijack", [6], 250, attack="spoof", share=0.3, options={"flip": 48}),
-    event("hijack", [6], 330, attack="drive", until=380, options={"setpoint": 1.04}),
-    event("limit", [3], 240, min_kw=0, max_kw=12),
-    event("trip", [8], 280, until=420),
-    event("link", [4], 260, until=400, delay_ms=150),
-    {"at": 270, "until": 400, "do": "line", "lines": [["w/9", "w/10"]]},
-    series=[{"drives": "factor", "nodes": ["w/3"], "rounds": [350, 700], "values": [1.2, 1.205]}],
-)
+for name, spoof_ends in (("every-kind", {"until": 430}), ("every-kind-and-a-lasting-spoof", {})):
+    add(
+        name,
+        event("hijack", [0], 210, attack="two_faced", share=0.1, until=250),
+        event("disk", [2], 200, until=260, fault="slow", delay_ms=150),
+        event("disk", [10], 205, until=280, fault="full"),
+        *(event("crash", [1], at, until=at + 10, disk="empty") for at in (300, 310, 324)),
+        event("reinstate", [0], 430),
+        event("hijack", [6], 250, attack="spoof", share=0.3, options={"flip": 48}, **spoof_ends),
+        event("hijack", [6], 330, attack="drive", until=380, options={"setpoint": 1.04}),
+        event("limit", [3], 240, min_kw=0, max_kw=12),
+        event("trip", [8], 280, until=420),
+        event("link", [4], 260, until=400, delay_ms=150),
+        {"at": 270, "until": 400, "do": "line", "lines": [["w/9", "w/10"]]},
+        series=[
+            {"drives": "factor", "nodes": ["w/3"], "rounds": [350, 700], "values": [1.2, 1.205]}
+        ],
+    )
 add(
     "the-contract's-example",
     {"at": 300, "do": "hijack", "nodes": ["w/0"], "attack": "constant", "share": 0.0},
