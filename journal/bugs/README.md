@@ -25,7 +25,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
 - [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
-- [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [A host that loses its address for a moment ends the whole run (open)](a-lost-address-ends-the-whole-run.md)
 - [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
@@ -75,7 +74,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
 - [Each burst of a periodic event costs each controller memory](each-burst-costs-each-controller-memory.md)
-- [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each live controller ran a top level that had only opened data](each-controller-ran-a-top-level-that-only-read-data.md)
 - [Two hosts can each confirm an event, and the two conflict (open)](events-of-two-hosts-can-conflict.md)
 - [`export` lost the line currents of an older folder with PV](export-lost-the-line-currents-of-older-pv.md)
@@ -93,9 +91,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
 - [Some of a plug-in's modules and data were not compared](some-modules-and-data-were-not-compared.md)
 - [A profile's spans of time were read as offsets from UTC](spans-of-time-were-read-as-offsets.md)
-- [`stealth` told lies that it had not tried, so a weak detector held](stealth-told-lies-that-it-had-not-tried.md)
-- [A detector that keeps state in its hooks seems to catch `stealth`](stealths-trials-call-only-some-hooks.md)
-- [The trials of `stealth` failed a live roll call](stealths-trials-failed-a-roll-call.md)
 - [The advised slowdown scatters for a policy that is slow in `judge`](the-advised-slowdown-scatters-for-a-slow-judge.md)
 - [The only free converter has a broken sensor, and the mean stays off](the-last-free-converter-has-a-broken-sensor.md)
 - [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
@@ -107,6 +102,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
 - [With dynamics, `export` and `screen` repeat a controller's test without its line currents](a-repeated-sensor-test-lacks-the-line-currents.md)
 - [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
 - [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)
@@ -489,6 +485,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A degraded node moved its setpoint when its first commit landed](degraded-node-jumps-at-first-commit.md)
 - [Driven converters parted the true shares, or kept a bus outside its limits](driven-converters-part-the-shares.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
+- [Each burst of `stealth` made its own trials, so a live run never started](each-burst-of-stealth-made-its-own-trials.md)
 - [Each reload of a false isolation was a new false alarm](each-reload-of-an-isolation-was-a-false-alarm.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
@@ -828,7 +825,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`--ssh` with an open quote gave a traceback, and `~` in `--remote-python` was not expanded](ssh-options-with-a-quote-or-a-tilde.md)
 - [In an open-ended run, a part that got SIGTERM was never started again](ssh-part-of-an-open-ended-run-stays-dead.md)
 - [While its terminal took no output, a live run logged nothing](stalled-terminal-stops-the-log.md)
+- [`stealth` told lies that it had not tried, so a weak detector held](stealth-told-lies-that-it-had-not-tried.md)
 - [`stealth` crashed a detector, or hardly lied to it](stealth-tries-its-lies-in-an-impossible-grid.md)
+- [A detector that keeps state in its hooks seems to catch `stealth`](stealths-trials-call-only-some-hooks.md)
+- [The trials of `stealth` failed a live roll call](stealths-trials-failed-a-roll-call.md)
 - [With `step_s`, a row of gaps moved all later loads earlier](step-rows-gap-shifts.md)
 - [`stop` did not reach a run that had begun before an upgrade](stop-did-not-reach-a-run-from-before-an-upgrade.md)
 - [A `stop` in the round of an `inject` dropped the confirmed event](stop-drops-a-confirmed-event.md)

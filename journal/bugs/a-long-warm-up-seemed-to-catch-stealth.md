@@ -1,5 +1,7 @@
 # A detector with a long warm-up seemed to catch `stealth`
 
+What is called open below ended when [a rehearsal of the run](../rehearsing-stealth.md) replaced these trials, and some of their tests went with them.
+
 **Open** in part. A model that tested users' detectors changed the warm-up of `examples/cusum.py` from 100 rounds to 300. An attack from round 600, which had beaten it, was now isolated at once, and the run held.
 
 `stealth` tried its lies in the imagined rounds 100 to 260, whenever its event was. A detector that was still silent then seemed to accept anything, so it told its grossest lie.

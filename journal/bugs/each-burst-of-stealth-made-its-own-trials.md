@@ -1,5 +1,7 @@
 # Each burst of `stealth` made its own trials, so a live run never started
 
+What is called open below ended when [a rehearsal of the run](../rehearsing-stealth.md) replaced these trials, and some of their tests went with them.
+
 A model that tested [the longer trials](a-long-warm-up-seemed-to-catch-stealth.md) found this. A burst is an event, and each played up to 6,000 rounds for every trial. A virtual run took 148 s, not 4, and a live one failed its roll call.
 A trial near the run's end also showed the policy rounds that the run lacks.
 

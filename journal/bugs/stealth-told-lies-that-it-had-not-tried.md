@@ -1,5 +1,7 @@
 # `stealth` told lies that it had not tried, so a weak detector held
 
+What is called open below ended when [a rehearsal of the run](../rehearsing-stealth.md) replaced these trials, and some of their tests went with them.
+
 **Mended** for the most part. Models that tested users' detectors found these cases, as [the earlier entry](a-long-warm-up-seemed-to-catch-stealth.md) tells. The rule is now that `stealth` tells no large lie that it has not tried.
 
 | cause | fix | test |

@@ -1,5 +1,7 @@
 # The trials of `stealth` failed a live roll call
 
+What is called open below ended when [a rehearsal of the run](../rehearsing-stealth.md) replaced these trials, and some of their tests went with them.
+
 A model that tested users' detectors got status 3 and "no answer in 60 s" from a detector whose `__init__` takes 0.5 s, and from one that takes 150 µs to judge a hijack at round 6,000. Release 0.4.0 gave a verdict for both.
 
 **Cause.** The [longer trials](a-long-warm-up-seemed-to-catch-stealth.md) make 176 instances, not 44, and each hears up to 6,000 rounds. All that is in the node's start, which showed no progress.

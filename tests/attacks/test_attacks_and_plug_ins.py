@@ -1,16 +1,14 @@
 """An attack does what the manual says against users' policies too, and theirs are recorded."""
 
+import time
 from pathlib import Path
 from statistics import median, stdev
 
 import pytest
 
 import gridsieve
-from gridsieve.attacks import Malware
 from gridsieve.control.baselines import Average
-from gridsieve.control.controller import Controller
 from gridsieve.control.neighbor import HIJACKED, SUSPECT, Finding
-from gridsieve.engine.node import outfit
 
 PLUG_INS = Path(__file__).with_name("users_plug_ins.py")
 HIJACK = {"at": 300, "do": "hijack", "nodes": ["i/1"]}
@@ -55,23 +53,6 @@ def test_stealth_knows_a_detectors_limit_after_its_warm_up(warm_up, counts):
     assert 0.03 < share_lie(done) < 0.1
 
 
-def test_stealth_makes_the_trials_for_all_its_events_before_the_run():
-    events = [STEALTH | {"at": 20, "until": 30}, STEALTH]
-    calls = run(events, f"{PLUG_INS}:Counted", 320).frame("scores").groupby("round")["value"].max()
-    assert calls.iloc[0] > 1000 and calls.diff().max() < 100
-
-
-@pytest.mark.serial
-def test_after_a_live_restart_its_trials_skip_the_early_rounds():
-    crash = {"at": 20, "until": 30, "do": "crash", "nodes": ["i/1"]}
-    tables = {"rounds": 700, "island": [{"name": "i", "controllers": 3}]}
-    tables["event"] = [crash, STEALTH | {"at": 690}]
-    scores = gridsieve.run(gridsieve.build(tables, policy=f"{PLUG_INS}:Counted")).frame("scores")
-    own = scores.query("observer == 'i/1'")
-    first_life, second_life = own.groupby(own["round"] >= 30)["value"].min()
-    assert second_life < 0.6 * first_life
-
-
 def test_stealth_knows_a_detector_that_counts_out_a_very_long_warm_up():
     assert proofs(run([STEALTH], f"{PLUG_INS}:Sleeper", 6400, warm_up=6300, counts=True)) == set()
 
@@ -106,14 +87,15 @@ def test_stealth_tries_no_round_that_the_run_lacks():
     assert run([STEALTH], f"{PLUG_INS}:Tabled", rows=420).verdict.liars
 
 
-def test_the_bursts_of_stealth_share_their_trials():
-    def calls(*events):
-        return run(list(events), f"{PLUG_INS}:Counted").frame("scores")["value"]
+def test_the_bursts_of_stealth_share_one_rehearsal():
+    events = run([STEALTH | {"period": 40, "duty": 0.5}], f"{PLUG_INS}:Ammeter").scenario.events
+    assert len(events) == 3 and len({repr(event.options["sizes"]) for event in events}) == 1
 
-    before = calls().max()
-    whole = calls(STEALTH)
-    bursts = calls(STEALTH | {"period": 10, "duty": 0.5})
-    assert bursts.min() - whole.max() < 2 * (whole.min() - before)
+
+def test_the_sizes_of_an_earlier_run_are_found_anew():
+    sized = STEALTH | {"options": STEALTH["options"] | {"sizes": {"i": [1e-9] * 4}}}
+    assert share_lie(run([sized], "trust")) == share_lie(run([STEALTH], "trust"))
+    assert "sizes" not in run([sized]).scenario.events[0].options
 
 
 def test_stealth_knows_a_limit_that_is_narrowest_in_its_middle_event():
@@ -146,87 +128,27 @@ def test_a_command_that_is_no_number_tests_nothing():
 
 
 @pytest.mark.parametrize("check", ["order", "fields", "senders", "stuck", "long stuck"])
-def test_what_is_odd_about_the_imagined_grid_does_not_disarm_stealth(check):
+def test_a_check_that_never_fires_does_not_disarm_stealth(check):
     done = run([STEALTH], f"{PLUG_INS}:Useless", 600, check=check)
     assert share_lie(done) == pytest.approx(0.9, rel=0.1)
 
 
-def test_a_limit_that_comes_much_later_does_not_shrink_the_lie_before_that():
-    events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 750)]
-    claims = run(events, f"{PLUG_INS}:Wary", 820).frame("claims")
-    assert claims.query("round == 102")["est_share"].min() > 1.0
-
-
-def test_hurried_trials_are_few():
-    """After a live restart they count as slow code, which has 1 s."""
-    calls = []
-
-    class Limit(Average):
-        def judge(self, own, neighbor):
-            calls.append(own.round)
-            return Finding(SUSPECT, "far") if neighbor.message.est_share > 0.7 else None
-
-    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}], "event": [STEALTH]}
-    kit = outfit.kits(scenario := gridsieve.build(tables), b"secret")[1]
-    controller = Controller(kit.site, kit.keys, Limit(kit.site, {}), 1, None, [])
-    Malware(scenario, scenario.islands[0], controller, hurried=True)
-    assert 1000 < len(calls) < 4500
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copies have had fewer calls")
-def test_hurried_trials_know_a_detector_that_counts_its_calls():
-    judged = []
-
-    class Counting(Average):
-        calls = 0
-
-        def judge(self, own, neighbor):
-            self.calls += 1
-            judged.append(self.calls > 500)
-
-    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}]}
-    scenario = gridsieve.build(tables | {"event": [STEALTH | {"at": 700}]})
-    kit = outfit.kits(scenario, b"secret")[1]
-    controller = Controller(kit.site, kit.keys, Counting(kit.site, {}), 1, None, [])
-    Malware(scenario, scenario.islands[0], controller, hurried=True)
-    assert any(judged)
-
-
-def test_a_copy_that_raises_for_the_rounds_that_it_missed_gets_only_small_lies():
+def test_a_detector_may_need_a_round_from_long_before_the_lie():
     class Learns(Average):
         usual = None
 
         def judge(self, own, neighbor):
             gap = abs(neighbor.message.est_share - own.est_share)
-            if own.round == 6010:
+            if own.round == 100:
                 self.usual = gap
-            if own.round > 6010 and gap > self.usual + 0.1:
+            if own.round > 100 and gap > self.usual + 0.1:
                 return Finding(HIJACKED, "far")
             return None
 
-    tables = {"rounds": 6300, "island": [{"name": "i", "controllers": 3}]}
-    tables |= {"event": [STEALTH | {"at": 6150}], "control": {"policy": Learns}}
+    tables = {"rounds": 700, "island": [{"name": "i", "controllers": 3}]}
+    tables |= {"event": [STEALTH | {"at": 550}], "control": {"policy": Learns}}
     done = gridsieve.run(tables, engine="virtual", report=False)
-    assert done.verdict.liars[0].fate == "unnoticed"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries more kinds of lies")
-def test_hurried_trials_fit_into_a_second_with_a_detector_of_220_microseconds():
-    calls = []
-
-    class Limits(Average):
-        def judge(self, own, neighbor):
-            calls.append(sent := neighbor.message)
-            shares = sent.est_share - own.est_share, sent.share - sent.est_share
-            voltages = sent.est_voltage - own.est_voltage, sent.voltage - sent.est_voltage
-            is_far = max(map(abs, shares)) > 0.1 or max(map(abs, voltages)) > 0.01
-            return Finding(SUSPECT, "far") if is_far and own.round > 100 else None
-
-    tables = {"rounds": 900, "island": [{"name": "i", "controllers": 5}], "event": [STEALTH]}
-    kit = outfit.kits(scenario := gridsieve.build(tables), b"secret")[1]
-    controller = Controller(kit.site, kit.keys, Limits(kit.site, {}), 1, None, [])
-    Malware(scenario, scenario.islands[0], controller, hurried=True)
-    assert len(calls) * 220e-6 < 1
+    assert done.verdict.liars[0].fate == "unnoticed" and share_lie(done) > 0.02
 
 
 def test_a_check_for_stuck_readings_hides_no_limit_from_stealth():
@@ -257,12 +179,7 @@ class Compares(Average):
         return Finding(HIJACKED, "far") if is_far else None
 
 
-UNLIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its imagined grid differs")
-
-
-@pytest.mark.parametrize(
-    "against", ["usable", "verdict", "quotes", pytest.param("loaded", marks=UNLIKE)]
-)
+@pytest.mark.parametrize("against", ["usable", "verdict", "quotes", "loaded"])
 def test_stealth_knows_what_a_detector_compares_it_with(against):
     if proofs(run([], Compares, against=against)):
         pytest.fail("it objects to the truth")
@@ -289,7 +206,6 @@ def test_a_detector_may_divide_by_the_spread_of_the_others(against):
     assert share_lie(run([STEALTH], Scores)) > 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=gridsieve.SimulatorError, reason="it imagines exact zeros")
 @pytest.mark.parametrize("divisor", ["past", "board", "line"])
 def test_or_by_anything_else_that_is_never_zero_in_a_run(divisor):
     class Scores(Average):
@@ -310,7 +226,6 @@ def test_or_by_anything_else_that_is_never_zero_in_a_run(divisor):
     run([STEALTH], Scores)
 
 
-@UNLIKE
 def test_stealth_stays_within_fixed_limits_on_the_estimates():
     class Band(Average):
         def judge(self, own, neighbor):
@@ -323,19 +238,38 @@ def test_stealth_stays_within_fixed_limits_on_the_estimates():
     assert proofs(run([STEALTH], Band)) == set()
 
 
+SLOW = """
+import pathlib, time
+from gridsieve.control.baselines import Average
+from gridsieve.control.neighbor import Finding
+
+class Slow(Average):
+    calls = 0
+
+    def judge(self, own, neighbor):
+        self.calls += neighbor.slot == 0
+        if self.calls == 500:
+            pathlib.Path("awake").touch()
+        if self.calls > 200 and neighbor.index == 1:
+            time.sleep(200e-6)
+            if abs(neighbor.message.est_share - own.est_share) > 0.02:
+                return Finding("hijacked", "far")
+"""
+
+
 @pytest.mark.serial
-def test_a_roll_call_waits_while_the_trials_of_stealth_go_on(shell):
-    """Each of the first 60 instances in a process takes 0.2 s, so all take twice the wait."""
-    (shell.folder / "slow.py").write_text(
-        "import time\nfrom gridsieve.control.baselines import Average\nMADE = []\n"
-        "class Slow(Average):\n    def __init__(self, *given):\n"
-        "        super().__init__(*given); MADE.append(0); time.sleep(0.2 * (len(MADE) <= 60))\n"
-        "    def judge(self, own, neighbor):\n"
-        "        return FAR if abs(neighbor.message.est_share - own.est_share) > 0.1 else None\n"
-        "from gridsieve.control.neighbor import Finding\nFAR = Finding('suspect', 'far')\n"
-    )
-    event = 'event=[{at=20,do="hijack",nodes=["isle/1"],attack="stealth"}]'
-    options = "--policy", "slow.py:Slow", "--set", event, "--rounds", 40, "--wait", 6
+def test_an_injected_stealth_is_rehearsed_against_a_slow_detector_that_counts_its_calls(shell):
+    (shell.folder / "slow.py").write_text(SLOW)
+    options = "--policy", "slow.py:Slow", "--set", "open_ended=true"
     with shell.start("run", "small.toml", "--out", "o", "--no-report", *options) as command:
-        said = command.communicate()[1]
-    assert "roll call" not in said and gridsieve.open_run(shell.folder / "o").verdict.liars
+        while not (shell.folder / "awake").exists():
+            assert command.poll() is None
+            time.sleep(0.1)
+        lie = '{do = "hijack", nodes = ["isle/1"], attack = "stealth", for = 100}'
+        shell("inject", "o", lie)
+        time.sleep(1.5)
+        shell("stop", "o")
+        command.communicate()
+    done = gridsieve.open_run(shell.folder / "o")
+    assert not done.verdict.inconclusive and done.verdict.liars[0].fate == "unnoticed"
+    assert 0.002 < done.scenario.events[-1].options["sizes"]["isle"][1] < 0.02

@@ -27,10 +27,9 @@ class Kept(Direct):
         self.kept = message.est_share
         return super().report(message)
 """
-UNTRIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial calls `report`")
 
 
-@pytest.mark.parametrize("name", ["Direct", pytest.param("Kept", marks=UNTRIED)])
+@pytest.mark.parametrize("name", ["Direct", "Kept"])
 def test_it_goes_unnoticed_wherever_the_detector_takes_its_reference(tmp_path, name):
     (path := tmp_path / "detector.py").write_text(DETECTOR)
     lie = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}

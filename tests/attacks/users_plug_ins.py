@@ -43,19 +43,6 @@ class Sleeper(Average):
         return None
 
 
-class Counted(Average):
-    """Records how many messages all its instances, the attacker's too, have judged so far."""
-
-    calls = 0
-
-    def judge(self, own, neighbor):
-        Counted.calls += 1
-
-    def steer(self, own, message):
-        own.record("calls", Counted.calls)
-        return super().steer(own, message)
-
-
 class FalseSample(Attack):
     def sense(self, sample):
         assert self.sample is sample and self.round >= self.event.at

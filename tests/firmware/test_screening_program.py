@@ -57,17 +57,11 @@ def test_malware_that_copies_the_policy_works_on_its_node(tmp_path):
     assert run.verdict.liars[0].first_lie == 250
 
 
-def test_stealth_starts_no_further_copy_of_the_program(tmp_path):
-    four_steady(tmp_path, {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"})
-    assert len((tmp_path / "log-2").read_text().splitlines()) <= 450
-
-
 def test_stealth_stays_within_what_the_program_accepts(tmp_path):
     stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
     assert example(tmp_path, event=[stealth], rounds=400).verdict.liars[0].fate == "unnoticed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lie can be tried on a program")
 def test_and_within_what_a_stricter_one_accepts(tmp_path):
     stealth = {"at": 250, "do": "hijack", "nodes": ["isle/2"], "attack": "stealth"}
     strict = STEADY.replace("sent != 0.5", "abs(sent - 0.5) > 0.01")

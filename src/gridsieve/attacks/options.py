@@ -53,6 +53,10 @@ class Strategy(Struct):
     puppets: bool = False  # they deceive each other's controllers, which drive their converters
 
 
+class Sizes(Struct):
+    sizes: dict[str, tuple[Lie, Lie, Lie, Lie]] = {}  # by island, as a rehearsal has found them
+
+
 class Habits(Struct):
     flip: Annotated[int, Meta(ge=1)] | None = None  # rounds after which the lie changes sign
     late: Count = 0  # rounds for which its own signed readings are held back

@@ -12,6 +12,7 @@ import os
 import socket
 import struct
 import time
+import tomllib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from hashlib import blake2b
@@ -91,9 +92,22 @@ class _Answer(msgspec.Struct):
 
 def inject(folder: Path, table: str | Mapping[str, Any]) -> Confirmed:
     """Add an event, given as inline TOML or as its keys, without ``at``. It names no plug-in."""
-    injected = _ask(folder, _Inject(table if isinstance(table, str) else _inline(table))).injected
+    text = table if isinstance(table, str) else _inline(table)
+    injected = _ask(folder, _Inject(_rehearsed(folder, text))).injected
     assert injected is not None
     return injected
+
+
+def _rehearsed(folder: Path, text: str) -> str:
+    """A `stealth` with the sizes of its lie. The run itself says what is wrong with a table."""
+    with suppress(tomllib.TOMLDecodeError, InputError):
+        table = tomllib.loads(f"event = {text.strip()}")["event"]
+        if isinstance(table, dict) and table.get("attack") == "stealth":
+            from gridsieve.engine.virtual import rehearsal
+
+            _connect(folder).close()  # only a run that this user has started may load its code
+            return _inline(rehearsal.injected(folder, table))
+    return text
 
 
 def stop(folder: Path) -> int:

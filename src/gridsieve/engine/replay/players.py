@@ -284,7 +284,6 @@ class NodePlayer(Player):
             station.log,
             self._notes,
             station.announce,
-            hurried=boot.after_crash,
         )
 
     def _note_write(self, round: int, count: int) -> None:

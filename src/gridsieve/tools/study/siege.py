@@ -35,9 +35,7 @@ def search(trials: int, siege: Siege) -> list[AttackPlan]:
 
     def run(batch: Sequence[Scenario]) -> Iterator[Trial]:
         for scenario in batch:
-            if scenario.events[
-                -1
-            ].traits.moves_converter:  # no link stops that: it is studied apart
+            if scenario.events[-1].traits.moves_converter:  # which is studied apart
                 yield peaceful
             else:
                 hit = harm.sketch(scenario)
