@@ -134,3 +134,13 @@ def test_nothing_is_false_once_the_node_is_reinstated():
     done = run("screened", events, 400, converters={"lag_ms": 20})
     assert done.frame("claims")["round"].max() == 149
     assert (alarms(done), done.verdict.status) == ([], "held")
+
+
+def test_false_readings_that_arrive_do_not_stand_for_a_plain_lie_that_was_lost():
+    once = hijacks([{"at": 100, "until": 101}], share=0.1, options={"spare": 0})
+    liars = []
+    for seed in range(1, 5):
+        verdict = run("screened", once, seed=seed, network={"loss": 0.2}).verdict
+        assert verdict.promises["caught"] != "broken"
+        liars += verdict.liars
+    assert any(liar.isolated_by < liar.neighbors for liar in liars)

@@ -7,7 +7,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Rows
-from gridsieve.judge.terms import SHARE_OFF, VOLTAGE_OFF, Array
+from gridsieve.judge.terms import NEVER, SHARE_OFF, VOLTAGE_OFF, Array
 
 
 class LinkOfLiar:
@@ -30,7 +30,7 @@ class LinkOfLiar:
 
     def lied(self, chunk: Chunk) -> Array:
         """When it sent a lie, while the two were connected."""
-        rounds = chunk.claims["round"][self._ours(chunk.claims)]
+        rounds = chunk.claims["round"][self._ours(chunk.claims, "round")]
         result: Array = _mask(chunk, rounds) & self.connected(chunk)
         return result
 
@@ -42,7 +42,7 @@ class LinkOfLiar:
         far off, and no gap has made it stale.
         """
         rows, at = chunk.arrivals, self._timeline.at
-        ours = self._ours(rows) & (rows["round"] >= since) & (rows["sent"] <= rows["round"])
+        ours = self._ours(rows, "sent") & (rows["round"] >= since) & (rows["sent"] <= rows["round"])
         came, sent = rows["round"][ours], rows["sent"][ours]
         lives = np.searchsorted(self.fresh_starts, [sent, came], side="right")
         counts = (sent >= since) & (lives[0] == lives[1]) | (sent == self.hijack.hit.first_lie)
@@ -90,8 +90,12 @@ class LinkOfLiar:
         since, until = hit.first_lie or hit.start, min(hit.until, self.hijack.cleaned)
         return (chunk.rounds >= since) & (chunk.rounds < until)
 
-    def _ours(self, rows: Rows) -> Array:
+    def _ours(self, rows: Rows, sent: str) -> Array:
+        """A spoof's false readings outlast each lying round, and those carry no plain lie."""
         ours = (rows["event"] == self.hijack.hit.number) & (rows["node"] == self.hijack.node)
+        if (event := self.hijack.hit.event).traits.spoofs:
+            ours &= (rows[sent] - event.at) % event.every == 0
+            ours &= rows[sent] < (event.until or NEVER)
         result: Array = ours & (rows["to"] == self.observer)
         return result
 
