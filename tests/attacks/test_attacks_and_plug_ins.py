@@ -260,7 +260,7 @@ class Slow(Average):
 @pytest.mark.serial
 def test_an_injected_stealth_is_rehearsed_against_a_slow_detector_that_counts_its_calls(shell):
     (shell.folder / "slow.py").write_text(SLOW)
-    options = "--policy", "slow.py:Slow", "--set", "open_ended=true"
+    options = "--policy", "slow.py:Slow", "--set", "open_ended=true", "--set", "event=[]"
     with shell.start("run", "small.toml", "--out", "o", "--no-report", *options) as command:
         while not (shell.folder / "awake").exists():
             assert command.poll() is None
