@@ -43,3 +43,18 @@ Nine samples (buses, lines, links, three layouts of profile, prices, GraphML and
 spreadsheet, an editor or a typist would: 430 files. None was misread, and none gave a traceback. Two refusals pointed the wrong way, and were reworded: an empty
 end of a line was an "unknown bus ''", and a table with a row for each bus was told to give the `bus_column` that it had. A
 row of totals and negatives in brackets are refused with their line.
+
+## Columns that change the grid
+
+Four tables gave a wrong grid with status 0. All had the same cause: whatever the reader did not know, it ignored with a routine note.
+
+| table | options | chosen |
+|---|---|---|
+| pandapower's `load_dc` gave no load, as `p_dc_mw` was unknown. | Add that heading, which mends one program. Refuse every unread column with a unit of power, which refuses the manual's own recipe, since storage has a `p_mw`. | Refuse an unread power unless the scenario names a power of that table. Refuse a further table that adds nothing, which also catches headings without a unit. |
+| A tie that is normally open and closed now was left out. | Refuse all states that differ. But "in service and normally open" has one reading. | Service, position and normal position are three quantities. Only a `status` of 1 beside `normally_open`, or two positions that differ, are refused. |
+| Storage had its limits reversed. | A key for the sign, which only helps a user who already knows. | The table is known by `max_e_mwh` or `soc_percent`, and read whole. One that has lost both columns looks just like a generator's, and is read as one. |
+| A switch with an unknown `et` was passed over. | | It is refused, and the known kinds are read in any case. |
+
+An open line could always become a breaker. That would change the lines, the watchers and the sensors' draws of every scenario that has one. So it does only if an event names it, or if the island would otherwise be in pieces.
+
+`Load (furlongs)` stays a name. It differs from `Load (lamps)` in nothing that a table shows.

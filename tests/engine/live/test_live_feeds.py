@@ -116,6 +116,23 @@ def test_a_break_is_fed_at_once_and_only_once(tmp_path, monkeypatch):
     assert [one["island"] for one in lines(feed, promise="caught")] == ["isle-1", "isle-0"]
 
 
+def test_the_feeds_end_with_the_verdicts_breaks_and_no_others(tmp_path, monkeypatch):
+    run = SimpleNamespace(says=str)
+    monkeypatch.setattr(terminal, "note", partial(setattr, run, "text"))
+    (source := tmp_path / "scenario.toml").write_text(scenario(100, hijack(20, "isle-0/0")))
+    model = gridsieve.load(source, policy="average")
+    verdict = gridsieve.run(model, tmp_path / "out", engine="virtual").verdict
+    with closing(Feeds(model, tmp_path / "out", 1, False)) as feeds:
+        feeds.write_to(feed := tmp_path / "feed")
+        feeds.serve_at("0")
+        feeds.tell([Broken(41, "", "isle-0", promise, "so far") for promise in ("caught", "hold")])
+        feeds.end(verdict)
+        assert metric(run, "promise_broken", island="isle-0", promise="caught") == 1
+        assert metric(run, "promise_broken", island="isle-0", promise="hold") is None
+    final = {one["promise"]: one["words"] for one in lines(feed)[-1]["breaks"]}
+    assert final == {promise: first.words for _, promise, first in verdict.breaks()}
+
+
 def test_bad_options_are_refused_before_anything_is_written(shell):
     before = shell.files()
     with socket.create_server(("127.0.0.1", 0)) as taken:

@@ -35,13 +35,16 @@ def of_news(seen: Observation) -> Line | None:
 def of_verdict(verdict: "Verdict") -> Iterator[Line]:
     """A verdict has the round and words of only its earliest few violations."""
     broken: dict[str, list[str]] = {}
+    breaks = []
     for island, promise, first in verdict.breaks():
         broken.setdefault(promise, []).append(island)
         if first:
-            yield _broken(first.round, island, promise, first.node, first.words)
+            breaks.append(_broken(first.round, island, promise, first.node, first.words))
         else:
-            yield _broken(None, island, promise, "", None)
-    outcome = {"status": verdict.status, "promises": verdict.promises, "broken": broken}
+            breaks.append(_broken(None, island, promise, "", None))
+    yield from breaks
+    outcome: Line = {"status": verdict.status, "promises": verdict.promises, "broken": broken}
+    outcome |= {"breaks": breaks, "rounds_run": verdict.rounds_run}
     yield {"type": "verdict", **outcome, "gate": verdict.gate.status if verdict.gate else None}
 
 

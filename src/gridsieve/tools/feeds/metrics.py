@@ -66,6 +66,10 @@ class Metrics:
                 self._faults.labels(line["kind"], str(line["planned"]).lower()).inc()
             case {"type": "broken"}:
                 self._broken.labels(line["island"], line["promise"]).set(1)
+            case {"type": "verdict"}:  # it may excuse what was told as the run went on
+                self._broken.clear()
+                for one in line["breaks"]:
+                    self.add(one)
             case {"type": "host"}:
                 self._hosts.labels(line["host"]).set(line["answers"])
 
