@@ -48,3 +48,28 @@ In those 120 runs, on islands of 8 with 5% loss and a quarter with dynamics, no 
 
 Spoofers that flip a share of 0.6 or 1 now swing the grid, and break `agreement` as a swinging actuator does. They did no harm before, as they only talked.
 `check` said which nodes would be named for "false readings in their messages". That rested on the tell, and its column is gone.
+
+## The figures, before and after
+
+All other cells of the two tables on `four-bus` came out as before.
+
+| | a3b90305 | 751180d6 |
+|---|---|---|
+| `four-bus`, a false share of 0.2 in the `readings`: rounds to an alarm under `screened`; under `trust` | 3; 4.9 | never; never |
+| the worst voltage error under `cooperative`, `screening` and `observer` | 33 V | 5.5 V, as without the lie |
+| the same in Tarnvale's weather | 44 V | 5.9 V |
+| spoofers named, of a share of 0.03 or 0.1 | all, in 4 rounds | none |
+| of a voltage of 0.002 | all, in 4 rounds | none |
+| Tarnvale's 20 spoofers that were left out | 20 | 6 |
+| Tarnvale's liars with no alarm, of 17, under `screened`; under `trust` | 1; 4 to 5 | 2 to 3; 5 to 6 |
+| the README's table, found if alone, at 0.4%, 0.6%, 0.8% and 1% | 0%, 54%, 96%, 97% | 4%, 59%, 99%, 100% |
+| its median rounds at 0.8%, 1% and 5% | 5, 5, 5 | 12, 10, 7 |
+| of 249 fuzzed runs with a `spoof`, those that fail | at least 4 | 31 |
+
+The README's table had been of `byzantine`, which falsifies only its signed readings and was called consistent. It is now of `spoof`.
+So the comparison had flattered `screened` twice: it found a lie that it cannot find, and the others suffered harm that a consistent lie does not do them.
+
+I had expected that no false share is ever named. Of 120 lone liars with a share of 0.5, 9 were. I ran 6 of those again without the droop's error, and none was: the attack moves the setpoint by the stated droop, so the node's own check sees the rest.
+Learning the true droop would end that, and was not built.
+
+The fuzzer also found a false `broken` of my making, in 2 of those 249 runs. With `spare`, the plain lie is told in the lying rounds, and the readings stay false for some more. The judge took the arrival of those for that of a plain lie which the network had lost.
