@@ -14,7 +14,7 @@ With a split allowed, the old judge compared shares across an open tie, averaged
 | Dead means that the *scenario* leaves no source. | a low voltage, or no honest converter, as in the prototype | Controllers can cause those, by draining a battery, and so would earn their own excuse. |
 | A blackout of the whole island stays unsafe. | one dead section | It was `broken` before, and nothing was switched off on purpose. |
 | A dead bus keeps its upper limit. | no limits | A bus with generation and no converter can soar. |
-| The quiet and the stir stay the island's. | each section's | A neighbor across the tie still passes on readings. This judges less than it could while one section's loads move. |
+| The quiet stays the island's, and the stir is each section's. | both the island's, as at first | A node across the tie still passes on readings, so its faults matter. Its loads do not, and one ship's thruster would have switched `agreement` off on both boards. |
 
 An island that is not split has one column in each of these arrays, so it pays next to nothing.
 

@@ -5,6 +5,7 @@ from judge_rigs import broken, calm, event
 from judge_spoiling import fails, holds, rows
 from judge_streaming import streamed
 
+from examples.batteries import Batteries
 from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
 from gridsieve.tools import summary
@@ -102,7 +103,8 @@ def test_an_overload_excuses_only_its_own_section(tmp_path):
     assert {(one.node, one.cause) for one in verdict.incidents if one.what == "share"} == {
         (node, "overload") for node in STBD
     }
-    assert [one.assumption for one in verdict.islands[0].assumptions_left] == ["load"]
+    (departure,) = verdict.islands[0].assumptions_left
+    assert departure.words.startswith("in the section of i/d, its load")
     assert verdict.promises["agreement"] == "held"
     run.set("plant", rows("i/b", 600), share=lambda old: old + 0.06)
     assert ("agreement", "true shares apart") in broken(run.judge())
@@ -216,3 +218,12 @@ def test_a_breaker_in_doubt_excuses_nothing_if_no_section_hangs_on_it(tmp_path):
     isle["lines"].append({"from": "a", "to": "f", "ohm": 0.01})
     verdict = calm(tmp_path / "run", lies("feign", "i/d"), isle=isle).judge()
     assert (left(verdict), verdict.promises["agreement"]) == (set(), "held")
+
+
+@pytest.mark.parametrize("plant", [{}, {"plant": Batteries}])
+def test_a_moving_load_excuses_only_its_own_section(tmp_path, plant):
+    run = sail(tmp_path, TIE, event(500, "load", "i/stbd", scale=1.2), isle=ship() | plant)
+    holds(run)
+    for node, is_broken in (("i/f", False), ("i/b", True)):
+        run.set("plant", rows(node, 650), share=lambda old: old + 0.06)
+        assert (run.judge().promises["agreement"] != "held") == is_broken

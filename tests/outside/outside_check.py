@@ -128,7 +128,7 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
     for what, out in outside_limits(isle).items():
         for k in np.flatnonzero(out.any(axis=0)):
             figures["incidents"] += [(isle.buses[k], what, a) for a, _ in spans(out[:, k])]
-    calm = agreement_binds(isle) * (isle.grid.stir <= 0.01) * isle.running.any(axis=1)
+    calm = agreement_binds(isle) * isle.running.any(axis=1)
     figures["rounds"].append(
         [isle.folder.rounds, calm.sum(), isle.unsure_rounds, isle.assumed_for_range.sum()]
     )

@@ -40,6 +40,7 @@ class Grid:
     """
 
     def __init__(self, folder, spec: dict, names: list[str], events: list[dict], rounds: int):
+        spec = {"dynamics": folder.scenario["converters"].get("dynamics", False)} | spec
         self.spec, self.rounds, self.limits = spec, rounds, folder.scenario["limits"]
         self.place = {name: k for k, name in enumerate(names)}
         by_name = {f"{spec['name']}/{bus['name']}": bus for bus in spec["buses"]}
@@ -166,6 +167,8 @@ class Grid:
         part.parts, part.load = self.parts * buses, self.load * buses
         part.stated_load = self.stated_load * buses
         part.rating, part.converts = self.rating * nodes, self.converts & nodes
+        if hasattr(self, "swings"):
+            part.stir = self.swings[:, np.r_[buses, nodes, nodes]].max(axis=1)
         return part
 
     def _equip(self, rows: pd.DataFrame) -> None:
@@ -210,7 +213,9 @@ class Grid:
         beyond = now - now.clip(window(before).min().to_numpy(), window(before).max().to_numpy())
         answers = (left_alone & (widest(self._stated) <= 0.01))[:, None]
         answers = answers & (abs(now - self._stated) > 1e-9).any(axis=0)
-        self.stir = widest(np.where(answers, beyond, now - before).cumsum(axis=0)).round(12)
+        moves = window(np.where(answers, beyond, now - before).cumsum(axis=0))
+        self.swings = (moves.max() - moves.min()).to_numpy().round(12)
+        self.stir = self.swings.max(axis=1)
 
     @cached_property
     def bearable(self) -> np.ndarray:

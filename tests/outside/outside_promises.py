@@ -162,8 +162,11 @@ def overloaded(isle: Island, others: np.ndarray) -> np.ndarray:
 
 
 def agreement_binds(isle: Island) -> np.ndarray:
-    """By round: the part of the nodes that it binds."""
-    free_to_differ = sum(part.during * ~binds(part) * part.own.mean() for part in isle.sections())
+    """By round: the part of the nodes that it binds while their loads rest."""
+    free_to_differ = sum(
+        part.during * ~(binds(part) & (part.grid.stir <= 0.01)) * part.own.mean()
+        for part in isle.sections()
+    )
     return (1 - free_to_differ) * (isle.quiet & isle.few)
 
 
@@ -340,9 +343,11 @@ def outside_limits(isle: Island) -> dict[str, np.ndarray]:
 
 
 def unsafe(isle: Island, out: np.ndarray) -> np.ndarray:
-    whole = sum(np.outer(part.during & part.whole, part.inside) for part in isle.sections())
-    calm = (isle.quiet & (isle.grid.stir <= 0.01))[:, None] & (whole > 0)[:, : out.shape[1]]
-    return out & (calm | (count_lately(out, SETTLE - 1) > 20))
+    calm = sum(
+        np.outer(part.during & part.whole & part.quiet & (part.grid.stir <= 0.01), part.inside)
+        for part in isle.sections()
+    )
+    return out & ((calm > 0)[:, : out.shape[1]] | (count_lately(out, SETTLE - 1) > 20))
 
 
 def safe(isle: Island) -> Iterator[str]:

@@ -200,12 +200,13 @@ SPLITS = {
     "links-too": [event("cut", [0, 1, 2], until=680)],
     "hidden": [event("hijack", [3], 250, attack="breaker", options={"claim": "hide"})],
     "dead-contact": [event("sensor", [3], 50, sensor="contact", fault="dead")],
+    "load-step": [event("load", [7], 520, scale=1.2)],
     "dead-spur": [TIE | {"lines": [["w/7", "w/8"]]}],
     "dead-board": [event("trip", [3, 4, 5], until=680)],
 }
 for label, events in SPLITS.items():
     add(f"split-{label}", TIE, *events, island=SHIP)
-add("split-dynamics", TIE, LIAR, island=SHIP | {"dynamics": True})
+add("split-dynamics", TIE, LIAR, island=SHIP, converters={"dynamics": True})
 add(
     "split-restored",
     {"at": 300, "do": "line", "lines": TIE["lines"]},

@@ -21,7 +21,7 @@ _RESTS_ON = {
 }
 _WORDS = {
     "load": f"its load is over {LOADING} of what its converters can give or take",
-    "section_minority": "in one of its sections, half or more of the nodes are compromised",
+    "section_minority": "half or more of the nodes are compromised",
     "watchers": "some of its nodes hear too few healthy watchers of a breaker",
     "plant_rows": "the plant's rows are missing",
 }
@@ -57,16 +57,19 @@ class Coverage:
 
     def see(self, chunk: Chunk) -> None:
         """After the checks. A round that fails even a widened tolerance has been judged."""
-        calm = chunk.quiet & (chunk.loads.stir <= CALM) & chunk.running.any(axis=1)
+        quiet = chunk.quiet & chunk.running.any(axis=1)
+        calm = quiet[:, None] & (chunk.sections.of_nodes(chunk.stir) <= CALM)
         further = {
-            "agreement": calm | chunk.broke["agreement"],
+            "agreement": calm | chunk.broke["agreement"][:, None],
             "safe": chunk.started,
         }
         # The other promises are about each controller, so a round counts by those on record.
         recorded = 1 - chunk.setting.timeline.away[chunk.stretch].mean(axis=1)
         size = chunk.setting.graph.size
         for promise in PROMISES:
-            judged = inside(chunk, promise).mean(axis=1) * further.get(promise, recorded)
+            judged = (inside(chunk, promise) * windows.cells(further.get(promise, recorded))).mean(
+                1
+            )
             total = self.judged[promise] + float(judged[chunk.new].sum())
             self.judged[promise] = round(total * size) / size  # so that no rounding error adds up
         for name, left in chunk.outside.items():
@@ -83,6 +86,9 @@ class Coverage:
             and chunk.setting.timeline.thinned[chunk.stretch[start - chunk.first]]
         ):
             words = THINNED_WORDS
+        row, left = start - chunk.first, chunk.outside[name]
+        if left.ndim > 1 and chunk.sections.split[row]:
+            words = f"in the section of {chunk.setting.graph.names[left[row].argmax()]}, {words}"
         self._latest[name] = Departure(
             assumption=name, start=start, until=until, promises=_RESTS_ON[name], words=words
         )

@@ -10,6 +10,7 @@ import numpy as np
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
 from gridsieve.judge.rig_loads import Readings, held_to
+from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import CALM, PHYSICS, QUIET, TIMELY, Array
 from gridsieve.records.raw import OWN_LOAD_COLUMNS
 from gridsieve.scenario.conditions import Conditions
@@ -45,6 +46,13 @@ class CustomLoads(Loads):
         super().__init__(grid, now)
         self.imbalance = _imbalance(settings, grid, now, true)
         self.unsure = _may_have_moved(grid, self.imbalance, _bridged(true.voltage))
+
+    def stir_in(self, sections: Sections) -> Array:
+        if not sections.split.any():
+            return self.stir[:, None]
+        added = sections.reduce(np.maximum, windows.swing(self._added, QUIET).round(9), 0.0)
+        stir: Array = np.maximum(self._known.stir_in(sections), added)
+        return stir.clip(self._limits.swing(QUIET)[:, None])
 
     def moved(self, before: int) -> Array:
         added = windows.swing(self._added, before).max(axis=1).round(9)

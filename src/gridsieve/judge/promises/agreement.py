@@ -222,7 +222,9 @@ class Agreement(Check):
         exceptions = chain(exceptions, doubts)
         self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
-        tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)[:, None]
+        tested = assumptions.inside(chunk, self.promise) & (
+            chunk.sections.of_nodes(chunk.stir) <= CALM
+        )
         self.scorecard.exercised |= bool((tested & (judged >= 0))[chunk.new].any())
 
     def _trust(self, chunk: Chunk) -> None:
@@ -276,5 +278,5 @@ def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:
 
 
 def _widened(chunk: Chunk, limit: Array | float) -> Array:
-    result: Array = limit + 2 * chunk.loads.stir[:, None]
+    result: Array = limit + 2 * chunk.sections.of_nodes(chunk.stir)
     return result

@@ -9,6 +9,7 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN
 from gridsieve.judge.terms import (
+    CALM,
     FAULTY,
     HIJACKED,
     NOTICE,
@@ -137,7 +138,7 @@ class Stale(Check):
         # With no attack, broken sensor or moving load about, nothing else can be the cause. And
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
         clean = ~windows.lately(attacked, QUIET) & timeline.sound[chunk.stretch].all(axis=1)
-        clean &= chunk.started & chunk.loads.at_rest
+        clean &= chunk.started & (chunk.loads.stir <= CALM) & ~chunk.loads.unsure
         faulty = blamed == FAULTY
         groundless = clean[:, None] | faulty | (inside & silent)
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
