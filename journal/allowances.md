@@ -19,6 +19,7 @@ The others are deadlines and assumptions of the promises as stated, and any dead
 |---|---|
 | Estimates are 0.0049999 or 0.0050001 apart. | Inconclusive. It was `held` or `broken` for both, by where they lay between two steps. |
 | In a folder of 0.3.0, the network lost a brief lie between two hosts, or the controller ignored it. | Inconclusive. It was `broken` for both. |
+| A policy's slow code filled its own socket as a brief lie came, or its process stalled. | Inconclusive, if that node's code ever overran a round. It was `held` for both. |
 | A policy hung just before its node was killed, or did not. | `held`, with a note. Status 3 would take the verdict from every run of a user's policy in which a host fails. |
 | A node restarts on an older commit, or on a write that was out and has the same value. | `held`. The value is within 0.000004 of a setpoint that it may restart on. |
 

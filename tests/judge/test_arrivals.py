@@ -8,6 +8,7 @@ from judge_spoiling import holds, inconclusive, pair
 from pandas.testing import assert_frame_equal
 
 from gridsieve.control.controller import Controller
+from gridsieve.control.screened import Screened
 from gridsieve.control.wire.packet import sender_of
 
 HOSTS = [{"name": "a", "nodes": ["i/0"], "islands": ["i"]}, {"name": "b", "nodes": ["i/1"]}]
@@ -132,3 +133,19 @@ def test_on_one_machine_no_lie_is_lost_without_a_trace(tmp_path):
     run = in_format_2(tmp_path / "run", lost=False)
     run.info(hosts=[{"name": "a", "nodes": ["i/0", "i/1"], "islands": ["i"]}])
     assert run.judge().promises["caught"] == "broken"
+
+
+@pytest.mark.parametrize(
+    ("policy", "overruns", "status"), [("own", 1, 3), ("own", 0, 0), ("screened", 1, 0)]
+)
+def test_a_lie_that_slow_code_may_have_kept_from_itself_is_no_pass(
+    tmp_path, policy, overruns, status
+):
+    """A stall of its process fills its socket too, and leaves the same records."""
+    lost = {"at": 50, "until": 51, "do": "link", "links": [["i/0", "i/1"]], "loss": 1.0}
+    control = {"policy": type("Mine", (Screened,), {}) if policy == "own" else policy}
+    run = calm(tmp_path / "run", lie(50, until=51), lost, rounds=120, control=control)
+    run.forget(1)
+    full = {"round": 48, "until": 54, "node": "i/1"}
+    run.info(engine="live", full_sockets=[full], overruns={"i/1": overruns})
+    assert run.judge().exit_code == status

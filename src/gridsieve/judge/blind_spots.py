@@ -5,8 +5,11 @@ import numpy as np
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.custom_loads import CustomLoads
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import CALM, TIMELY
+from gridsieve.judge.terms import CALM, NEVER, TIMELY
+from gridsieve.judge.verdict import Liar
+from gridsieve.records.info import RunInfo
 from gridsieve.scenario import policies
+from gridsieve.scenario.model import Scenario
 
 _IMBALANCE = (
     "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
@@ -15,6 +18,9 @@ _IMBALANCE = (
 _RIG_LOADS = (
     "In {} quiet rounds, the readings of {} moved as if a load had, which widened `agreement`. "
     "Nothing records a rig's loads, and a grid that rings reads the same."
+)
+_DROPPED = (
+    "the full socket of {} may have dropped the lie of {}, and its own slow code may have filled it"
 )
 _HANG = (
     "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
@@ -60,3 +66,26 @@ class BlindSpots:
         since = timeline.ends[np.flatnonzero(running[:, gone[0]])[-1]]
         others = f" The same goes for {len(gone) - 1} more there." if len(gone) > 1 else ""
         return [_HANG.format(self._setting.graph.names[gone[0]], since, TIMELY) + others]
+
+
+def dropped_lies(scenario: Scenario, run: RunInfo, liars: list[Liar]) -> list[str]:
+    """Where a user's slow code may have filled its own socket, and so never got a lie.
+
+    A stall of its process leaves the same records, so that is neither a miss nor a pass.
+    """
+    slow = [full for full in run.full_sockets if run.overruns.get(full.node)]
+    missed = [liar for liar in liars if liar.must_catch and liar.isolated_by < liar.neighbors]
+    if not (slow and missed):
+        return []
+    island = next(one for one in scenario.islands if one.name == missed[0].island)
+    programs = {node for program in scenario.programs for node in program.nodes}
+    is_built_in = scenario.control_of(island).policy in policies.OPTIONS
+    links = {frozenset(f"{island.name}/{end}" for end in link) for link in island.links}
+    return [
+        _DROPPED.format(full.node, liar.node)
+        for full in slow
+        if full.node in programs or not is_built_in
+        for liar in missed
+        if {full.node, liar.node} in links
+        and full.round - 1 <= liar.first_lie < (full.until or NEVER)
+    ]

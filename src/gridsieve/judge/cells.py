@@ -15,7 +15,8 @@ _NAMED = 4  # cells in the notes
 def times(run: RunInfo, turnouts: Mapping[str, Turnout], round_ms: float) -> list[CellTime]:
     """Of each cell that has islands. ``turnouts`` is by island."""
     found, names = [], [host.name for host in run.hosts]
-    for cell in run.cells or [run.cell_of(0)] * (run.engine == "live"):
+    only = [run.cell_of(0)] if run.engine == "live" else []
+    for cell in run.cells or only:
         own = [host for at, host in enumerate(run.hosts) if at in cell.hosts]
         islands = {name for host in own for name in host.islands} if run.cells else set(turnouts)
         if not islands:

@@ -13,6 +13,7 @@ from gridsieve.errors import InputError
 from gridsieve.judge import case, cells, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout, overrunning
+from gridsieve.judge.blind_spots import dropped_lies
 from gridsieve.judge.island import IslandOutcome, judge_island, proven
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.promises.safe import worse
@@ -132,7 +133,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
 def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     """The verdict on a run from its islands' outcomes, which may come in any order."""
     scenario, run, faults = fleet.scenario, fleet.run, list(fleet.faults)
-    by_name = {outcome.verdict.name: _to_settle(outcome) for outcome in given}
+    by_name = {outcome.verdict.name: _to_settle(outcome, fleet) for outcome in given}
     outcomes = [by_name[one.name] for one in scenario.islands if one.name in by_name]
     damage = [*fleet.damage] or [line for outcome in outcomes for line in outcome.damage]
     turnout = Turnout()
@@ -224,7 +225,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     thinned = max(sum(until - first for _, first, until in spans) for spans in (unseen, ordered))
     verifiable = 1 - thinned / max(sum(one.rounds for one in outcomes), thinned, 1)
     if thinned:
-        notes.append(_THINNED.format(fraction(verifiable)) + _UNSEEN * bool(unseen))
+        notes.append(_THINNED.format(fraction(verifiable)) + (_UNSEEN if unseen else ""))
     policies = (scenario.control_of(island).policy for island in scenario.islands)
     marked = [] if any(one.lies_in("verdicts.parquet") for one in damage) else islands
     verdict = Verdict(
@@ -301,11 +302,12 @@ def _scenario(folder: Path, damage: list[Damage]) -> Scenario:
         return Scenario(islands=[])
 
 
-def _to_settle(outcome: IslandOutcome) -> IslandOutcome:
+def _to_settle(outcome: IslandOutcome, fleet: Fleet) -> IslandOutcome:
     """With copies of what ``_settle`` changes, so that the outcome can be merged again."""
     verdict = replace(outcome.verdict, promises=dict(outcome.verdict.promises))
     findings = {promise: replace(finding) for promise, finding in outcome.findings.items()}
-    return replace(outcome, verdict=verdict, findings=findings)
+    problems = outcome.problems + dropped_lies(fleet.scenario, fleet.run, outcome.liars)
+    return replace(outcome, verdict=verdict, findings=findings, problems=problems)
 
 
 def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: bool) -> list[str]:
@@ -373,14 +375,14 @@ def _of_known(total: Callable[[list[N]], N], figures: Iterable[N | None]) -> N |
 
 
 def _some(names: list[str]) -> str:
-    more = len(names) - _NAMES
-    return ", ".join(names[:_NAMES]) + f" and {more} more" * (more > 0)
+    more, listed = len(names) - _NAMES, ", ".join(names[:_NAMES])
+    return f"{listed} and {more} more" if more > 0 else listed
 
 
 def _few(reasons: list[str]) -> list[str]:
     distinct = list(dict.fromkeys(reasons))
     more = len(distinct) - _REASONS
-    return distinct[:_REASONS] + [f"and {more} more"] * (more > 0)
+    return [*distinct[:_REASONS], f"and {more} more"] if more > 0 else distinct
 
 
 def _finding(parts: list[PromiseFinding]) -> PromiseFinding:

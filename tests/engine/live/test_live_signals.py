@@ -264,13 +264,12 @@ class Mine(Screened):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall leaves the same records")
 def test_a_policy_that_sleeps_cannot_hide_a_lie_behind_its_socket(start, write, tmp_path):
     (tmp_path / "mine.py").write_text(SLEEPS_THROUGH_A_LIE)
     write(scenario(70, hijack(41, "isle-0/0") | {"until": 42}))
     run = start("out", "--slowdown", 5, "--policy", "mine.py:Mine")
-    run.process.wait(120)
-    assert run.summary["promises"]["caught"] == "broken"
+    run.ends(3)
+    assert any("may have dropped the lie" in reason for reason in run.summary["inconclusive"])
 
 
 def test_a_crash_lasts_through_the_round_whose_messages_the_restart_drops(start, write):

@@ -34,6 +34,8 @@ _LIMITS = (
 _LOAD_STEPS = 5  # more are only counted
 _DOUBTS = 4  # reasons to give the grounds for
 
+_DAMAGED = "The folder is damaged, so this account is inconclusive:"
+
 
 class Spell(Struct):
     """The times that a neighbor came to hold one verdict, for one reason."""
@@ -161,8 +163,7 @@ def _explain(
         () if unfinished or blind else _truth(events, charges),
         _limits(charges, archive.scenario.control_of(island).policy),
         _conclusion(charges, unfinished) if charges.problems or intact else (),
-        ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
-        + [f"  {flaw}" for flaw in damaged],
+        [_DAMAGED, *(f"  {flaw}" for flaw in damaged)] if damaged else (),
     )
     return Explanation(
         node=node,

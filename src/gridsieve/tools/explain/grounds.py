@@ -63,7 +63,7 @@ def _accusers(archived: IslandArchive, charges: Charges, round: int) -> list[str
         return since <= round and not any(since < each.order_round <= round for each in orders)
 
     accusers = {
-        each.observer: " (hijacked)" * each.hijacked_observer
+        each.observer: " (hijacked)" if each.hijacked_observer else ""
         for each in charges.isolations
         if stands(each.observer, each.round or each.found_round or 0)
     }
