@@ -129,4 +129,5 @@ def test_estimates_just_inside_and_just_outside_a_limit_leave_the_same_rows(tmp_
 def test_so_neither_gets_a_verdict(tmp_path, lowest, by, due):
     verdict = apart(tmp_path / "run", lowest, by).judge()
     assert verdict.promises["agreement"] == due
-    assert ("rounding" in " ".join(verdict.inconclusive)) == (due == "inconclusive")
+    assert ("rounding" in " ".join(verdict.notes)) == (due == "inconclusive")
+    assert (verdict.promises["range"], verdict.inconclusive) == ("broken", [])  # so it is a note
