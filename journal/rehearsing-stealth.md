@@ -27,7 +27,7 @@ Only the last was built.
 
 A rehearsal has the real controllers, plant, loads, weather and programs, so there is nothing to imagine. On the virtual engine its last trial *is* the run, up to 10,000 rounds on each side of the lie's start.
 
-The sizes go into the event's options. So a node tries nothing, a restart costs nothing, all hosts and a replay have the same sizes, and the user can read them. `inject` rehearses before it sends the event.
+The sizes go into the event's options. So a node tries nothing, a restart costs nothing, all hosts and a replay have the same sizes, and the user can read them. `inject` asks the run for its events, code and round, and rehearses before it sends the event. My first form read those from the folder, which a guest does not have: its lie went unrehearsed, and was caught.
 They are always found anew, since a folder's scenario may be run again under another policy.
 
 ## The search

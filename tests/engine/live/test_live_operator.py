@@ -66,7 +66,7 @@ def test_a_run_and_a_command_of_0_4_0_each_understand_todays(tmp_path):
             assert msgpack.decode(connection.recv_bytes())["type"] == "_Stop"
             connection.send_bytes(msgpack.encode({"end": 7}))
         assert end.result() == 7
-    run = operator.OperatorServer(None, lambda: 8, None, 0, None)
+    run = operator.OperatorServer(None, lambda: 8, None, 0, None, None)
     with run.open(tmp_path), operator._connect(tmp_path) as old_command:
         old_command.send_bytes(msgpack.encode({"type": "_Stop"}))
         assert msgpack.decode(old_command.recv_bytes())["end"] == 8

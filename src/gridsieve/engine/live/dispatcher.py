@@ -216,6 +216,12 @@ class Dispatcher:
         with self.changed:
             return self._posted.get(id)
 
+    def events(self) -> list[Event]:
+        """The scenario's, and those that have been injected so far."""
+        with self._injecting:
+            self._update_checker()
+            return list(self._checker.agenda.events)
+
     def inject(self, table: str, ask: Ask, ask_posted: AskPosted) -> Confirmed:
         """The event is inline TOML, without ``at``. It is confirmed if it is safe and in time."""
         with self._injecting:

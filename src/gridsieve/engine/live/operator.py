@@ -26,7 +26,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.records.orders import EventId
 from gridsieve.records.segment import Segment, SegmentKey
-from gridsieve.scenario.model import Event
+from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.processes import is_own_user
 
 if TYPE_CHECKING:
@@ -69,6 +69,18 @@ class _Stop(_Order):
     pass
 
 
+class _Brief(_Order):
+    pass
+
+
+class Briefing(msgspec.Struct):
+    """What it takes to rehearse a run from where it stands."""
+
+    scenario: Scenario  # with the events that have been injected
+    code: bytes | None  # the user's files, packed
+    round: int
+
+
 class Wish(msgspec.Struct, tag=True):
     """What a ``Feed`` wants next."""
 
@@ -88,6 +100,7 @@ class _Answer(msgspec.Struct):
     refusal: str | None = None
     injected: Confirmed | None = None
     end: int = 0
+    briefing: Briefing | None = None
 
 
 def inject(folder: Path, table: str | Mapping[str, Any]) -> Confirmed:
@@ -100,13 +113,14 @@ def inject(folder: Path, table: str | Mapping[str, Any]) -> Confirmed:
 
 def _rehearsed(folder: Path, text: str) -> str:
     """A `stealth` with the sizes of its lie. The run itself says what is wrong with a table."""
-    with suppress(tomllib.TOMLDecodeError, InputError):
+    with suppress(tomllib.TOMLDecodeError):
         table = tomllib.loads(f"event = {text.strip()}")["event"]
         if isinstance(table, dict) and table.get("attack") == "stealth":
             from gridsieve.engine.virtual import rehearsal
 
-            _connect(folder).close()  # only a run that this user has started may load its code
-            return _inline(rehearsal.injected(folder, table))
+            run = _ask(folder, _Brief()).briefing
+            assert run is not None
+            return _inline(rehearsal.injected(table, run.scenario, run.code, run.round))
     return text
 
 
@@ -191,7 +205,7 @@ def _connect(folder: Path) -> Connection:
     raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
 
-def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:
+def _ask(folder: Path, request: _Inject | _Stop | _Brief) -> _Answer:
     with _connect(folder) as connection:
         try:
             request.deadline = time.monotonic() + TAKING_S
@@ -227,9 +241,11 @@ class OperatorServer:
         held: HostLog,
         host: int,
         lookout: Callable[[], Looking],
+        brief: Callable[[], Briefing],
     ) -> None:
         self._inject = inject
         self._stop = stop
+        self._brief = brief
         self._held = held
         self._first = SegmentKey(host, -1, 0)
         self._lookout = lookout
@@ -271,7 +287,7 @@ class OperatorServer:
     def _serve(self, connection: Connection) -> None:
         with connection, suppress(EOFError, OSError, msgspec.DecodeError):
             data = connection.recv_bytes(_LONGEST_REQUEST)
-            request = msgspec.msgpack.decode(data, type=_Inject | _Stop | Wish)
+            request = msgspec.msgpack.decode(data, type=_Inject | _Stop | _Brief | Wish)
             if isinstance(request, Wish):
                 self._feed(connection, request)
             else:
@@ -279,12 +295,14 @@ class OperatorServer:
                     connection.send_bytes(b"")
                 connection.send_bytes(msgspec.msgpack.encode(self._answer(request)))
 
-    def _answer(self, request: _Inject | _Stop) -> _Answer:
+    def _answer(self, request: _Inject | _Stop | _Brief) -> _Answer:
         if time.monotonic() > request.deadline:
             return _Answer("the run got the order too late, and will not obey it. Try again")
         try:
             if isinstance(request, _Stop):
                 return _Answer(end=self._stop())
+            if isinstance(request, _Brief):
+                return _Answer(briefing=self._brief())
             return _Answer(injected=self._inject(request.table))
         except InputError as error:
             return _Answer(str(error))

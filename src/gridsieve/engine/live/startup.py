@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack, suppress
 from threading import Thread
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from gridsieve import plugins
 from gridsieve import scenario as scenarios
@@ -16,7 +16,7 @@ from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.lag import LagWatch
-from gridsieve.engine.live.operator import Confirmed, OperatorServer
+from gridsieve.engine.live.operator import Briefing, Confirmed, OperatorServer
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.past import Past
 from gridsieve.engine.live.peers import Joined, Peers
@@ -27,6 +27,7 @@ from gridsieve.engine.live.timetable import Timetable
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering.losses import REJOINING_LEAD_S
+from gridsieve.plugins import archive
 from gridsieve.records import log
 from gridsieve.records.info import Cell, HostRecord, Pace, RunInfo
 from gridsieve.records.observations import Failed, LateStart, Turn
@@ -147,8 +148,16 @@ class Startup:
 
     def _serve_operator(self, exits: ExitStack) -> None:
         part, lookout = self._part, self._peers.lookout
-        server = OperatorServer(self._inject, self._stop, self._held, part.host, lookout)
+        server = OperatorServer(
+            self._inject, self._stop, self._held, part.host, lookout, self._brief
+        )
         exits.enter_context(server.open(part.folder, part.out))
+
+    def _brief(self) -> Briefing:
+        part, dispatcher = self._part, self._dispatcher
+        code = archive.pack(part.copy, public=False) if part.copy else None
+        scenario = replace(part.scenario, events=dispatcher.events())
+        return Briefing(scenario, code, int(dispatcher.round() or 0))
 
     def _inject(self, table: str) -> Confirmed:
         self._peers.require_another()

@@ -9,7 +9,6 @@ import signal
 from bisect import bisect_left
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -23,9 +22,8 @@ from gridsieve.engine.virtual.supervisor import HANG_S
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.faults.seeds import derive
-from gridsieve.records import log
 from gridsieve.records.raw import Notes
-from gridsieve.scenario import event_numbers, read_resolved, resolve, split
+from gridsieve.scenario import event_numbers, resolve, split
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.system import workers
@@ -36,6 +34,7 @@ _PARTS = [0.8**step for step in range(32)]  # of a lie, that are tried
 _MARGIN = 0.8  # on what just passed, as a live run's timing differs
 # The rounds before and after a lie's start. Most trials are short, and the last is a long one.
 _SHORT, _LONG = (250, 150), (10_000, 10_000)
+_INJECTED_ROUNDS = 400  # of an injected lie, as the run goes on meanwhile
 _AFTERMATH = 50  # rounds after a lie, in which a mark may still come
 _ALARMS = (SUSPECT, FAULTY, HIJACKED)
 
@@ -54,7 +53,8 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
             try:
                 found = helper.call(_size_all, jobs, cores)
             except Ended as ended:
-                raise SimulatorError(f"the rehearsal of stealth {ended.how}") from None
+                words = f"the rehearsal of stealth {ended.how}: a plug-in has crashed or hung"
+                raise SimulatorError(words) from None
     events = [
         _without_sizes(event) if number >= since else event
         for number, event in enumerate(scenario.events)
@@ -65,17 +65,17 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
     return replace(scenario, events=events)
 
 
-def injected(folder: Path, table: dict[str, Any]) -> dict[str, Any]:
-    """The table of a ``stealth`` that is to begin now in the live run in this folder."""
-    scenario = read_resolved(folder / "scenario.toml")
-    now = max((one.outline().rounds for one in log.entries(log.files(folder)[-1])), default=0)
-    event = resolve.injected(table, scenario, min(now, scenario.rounds - 1), Place("event"))
+def injected(
+    table: dict[str, Any], scenario: Scenario, code: bytes | None, now: int
+) -> dict[str, Any]:
+    """The table of a ``stealth`` that is to begin now, in a live run with this packed code."""
+    event = resolve.injected(table, scenario, now, Place("event"))
     # It will begin in a later round, for which the seed would draw other variants.
     draw = Random(derive(scenario.seed, "stealth", now))
     drawn = {option: draw.choice(choices) for option, choices in Stealth.variants.items()}
-    until = min(event.until or NEVER, now + _SHORT[1] + _SHORT[0])
+    until = min(event.until or NEVER, now + _INJECTED_ROUNDS)
     event = replace(event, until=until, options=drawn | event.options)
-    with plugins.stored(folder), plugins.fixed(scenario):
+    with plugins.received(code, "this machine"), plugins.fixed(scenario):
         whole = replace(scenario, events=[*scenario.events, event])
         options = rehearsed(whole, len(scenario.events)).events[-1].options
     return table | {"options": options} if "sizes" in options else table
