@@ -149,7 +149,7 @@ def test_a_saved_scenario_has_the_same_bursts(channel, tmp_path):
         ({"channel": "sensor", "share": 0.1, "voltage": 0.1}, "two sensors"),
         ({"channel": "sensor", "share": 0.1, "duty": 0.5}, "period"),
         ({"do": "cut", "period": 10, "duty": 0.01}, "under one round"),
-        ({"do": "load", "scale": 2, "period": 10}, "cannot repeat"),
+        ({"do": "reinstate", "period": 10}, "cannot repeat"),
         ({"do": "cut", "channel": "link"}, "channel"),
     ],
 )

@@ -130,5 +130,9 @@ def test_pandapowers_storage_is_a_battery(site):
     island["links"] = [["bat", "mill"]]
     mill = site.build({"s.csv": text}, **island).islands[0].buses[2]
     assert (mill.capacity_kwh, mill.initial_soc) == (50, 0.6)
+    restyled = text.replace("soc_percent", "SOC Percent").replace("max_e_mwh", "MAX_E_MWH")
+    assert (
+        site.build({"s.csv": restyled.replace("60", "60%")}, **island).islands[0].buses[2] == mill
+    )
     with pytest.raises(InputError, match="min_e_mwh: a value other than 0 changes the grid"):
         site.build({"s.csv": text.replace("60,0,", "60,0.01,")}, **island)

@@ -7,36 +7,48 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import limits
-from gridsieve.scenario.model import Event, Span
+from gridsieve.scenario.model import Event, Round, Span
 from gridsieve.scenario.place import Place
 
 
 class Cycle(Struct, kw_only=True):
     period: Span  # rounds
     duty: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the part of each period that the event lasts
+    until: Round | None = None  # of a load's bursts, since a load event has no end of its own
 
     @property
     def length(self) -> int:
         return round(self.duty * self.period)
 
     def starts(self, event: Event, rounds: int) -> range:
-        return range(event.at, min(event.until or rounds, rounds), self.period)
+        return range(event.at, min(event.until or self.until or rounds, rounds), self.period)
 
     def bursts(self, event: Event, rounds: int) -> list[Event]:
-        end = event.until or rounds + self.length
+        end = event.until or self.until or rounds + self.length
+        if event.do == "load":  # these share their list of nodes, from which some are taken later
+            steps = (
+                step
+                for at in self.starts(event, rounds)
+                for step in ((at, event.scale), (min(at + self.length, end), 1.0))
+            )
+            return [
+                structs.replace(event, at=at, scale=scale) for at, scale in steps if at < rounds
+            ]
         return [
             structs.replace(deepcopy(event), at=at, until=min(at + self.length, end))
             for at in self.starts(event, rounds)
         ]
 
 
-KEYS = Cycle.__struct_fields__
+KEYS = ("period", "duty")
 
 
 def read(table: Mapping[str, Any], place: Place) -> tuple[Mapping[str, Any], Cycle | None]:
     """An event's table without its duty cycle, and that cycle."""
     if not (given := {key: table[key] for key in KEYS if key in table}):
         return table, None
+    if table.get("do") == "load" and "until" in table:
+        given["until"] = table["until"]
     return {key: table[key] for key in table if key not in given}, place.convert(given, Cycle)
 
 
@@ -47,13 +59,15 @@ def expand(
     listed, repeated, count = list(events), {}, len(events)
     for number, cycle in cycles.items():
         event, here = events[number], place / number
-        if not event.kind.lasts:
+        if cycle.until is not None and cycle.until <= event.at:
+            raise (here / "until").error(f"must come after at = {event.at}, got {cycle.until}")
+        if not event.kind.lasts and event.do != "load":
             raise (here / "period").error(f"a {event.do} event has no end, so it cannot repeat")
         if not cycle.length:
             raise (here / "duty").error(f"this part of {cycle.period} rounds is under one round")
-        if cycle.length == cycle.period or event.at >= rounds:
+        if event.at >= rounds or (cycle.length == cycle.period and cycle.until is None):
             continue
-        count += len(cycle.starts(event, rounds)) - 1
+        count += len(cycle.starts(event, rounds)) * (2 if event.do == "load" else 1) - 1
         (here / "period").at_most(count, limits.EVENTS, "events and bursts")
         repeated[number] = cycle
     for number, cycle in repeated.items():

@@ -354,6 +354,7 @@ class Series(Struct, kw_only=True, forbid_unknown_fields=True):
     rounds: bytes  # little-endian int32, rising
     values: bytes  # little-endian float64
     compress: Positive = 1.0  # its profile's, which its rounds already allow for
+    clock_s: Number | None = None  # the time of day in round 0, if its profile has a clock
 
     def __repr__(self) -> str:
         return f"Series({self.drives} of {len(self.nodes)} buses, {len(self.values) // 8} rows)"

@@ -36,6 +36,7 @@ class _Written(Struct, kw_only=True, forbid_unknown_fields=True):
     file: str | None = None
     column: str = "0"
     compress: Positive = 1.0
+    clock_s: Number | None = None
 
 
 def dumps(all_series: list[Series]) -> str:
@@ -51,6 +52,8 @@ def dumps(all_series: list[Series]) -> str:
         keys |= places.get(id(series), {})
         if series.compress != 1:
             keys["compress"] = series.compress
+        if series.clock_s is not None:
+            keys["clock_s"] = series.clock_s
         text += ["\n[[series]]\n", msgspec.toml.encode(keys).decode()]
         if id(series) not in places:
             text.append(_listed("rounds", array("i", series.rounds).tolist()))
@@ -127,6 +130,7 @@ def read(
                 rounds=at,
                 values=values,
                 compress=written.compress,
+                clock_s=written.clock_s,
             )
         (here / "drives").choose("quantity", series.drives, DRIVES)
         do = "limit" if series.drives in ("min_kw", "max_kw") else "load"

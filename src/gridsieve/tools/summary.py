@@ -30,12 +30,12 @@ class LiarCount(NamedTuple):
     @property
     def in_hijacks(self) -> str:
         """What to add to a count of liars, if some were hijacked more than once."""
-        return f" (in {self.hijacks:,} hijacks)" * (self.hijacks > self.liars)
+        return f" (in {self.hijacks:,} hijacks)" if self.hijacks > self.liars else ""
 
     @property
     def words(self) -> str:
-        unreached = f" and {self.out_of_reach} out of reach" * (self.out_of_reach > 0)
-        again = f" They lied in {self.hijacks:,} hijacks." * bool(self.in_hijacks)
+        unreached = f" and {self.out_of_reach} out of reach" if self.out_of_reach else ""
+        again = f" They lied in {self.hijacks:,} hijacks." if self.in_hijacks else ""
         return f"Liars: {self.liars}, of which {self.uncaught} not isolated{unreached}.{again}"
 
 

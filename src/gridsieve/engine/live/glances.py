@@ -128,7 +128,7 @@ class Glancer:
         keys = [key for key in held.after(last) if key.incarnation < AFTER_THE_END]
         found = [self.at(log.decode(frame)) for frame in held.frames(keys[:_AT_ONCE])]
         rows = list(_newest_of_plants(held, last.host, drawn)) if drawn else []
-        return [Glance(last, rows=rows[::-1])] * bool(rows) + found
+        return [Glance(last, rows=rows[::-1]), *found] if rows else found
 
     def _proofs(self, marks: list[tuple[int, bytes]]) -> Iterator[tuple[int, int, bytes]]:
         """The store of each node that has isolated another. It synced the proof before that."""
@@ -161,7 +161,7 @@ def _spans(rows: Rows) -> list[tuple[int, int]]:
     first = rows.first_round + (len(rows.data) - len(rows.data.lstrip(b"\0"))) // ROW_SIZE
     until = rows.first_round - (-len(rows.data.rstrip(b"\0")) // ROW_SIZE)
     if until - first <= ABSENT_ROUNDS:
-        return [(first, until)] * (first < until)
+        return [(first, until)] if first < until else []
     table = np.frombuffer(rows.data, np.uint8).reshape(-1, ROW_SIZE)
     ran = rows.first_round + np.flatnonzero(table.any(axis=1))
     spans = np.split(ran, 1 + np.flatnonzero(np.diff(ran) > ABSENT_ROUNDS))

@@ -84,7 +84,7 @@ def leave_out(islands: list[Island], wide: list[tuple[Event, Place]]) -> None:
     spared = _only_generating(islands)
     for event, place in wide:
         if event.scale is not None:
-            event.nodes = [node for node in event.nodes if node not in spared]
+            event.nodes[:] = [node for node in event.nodes if node not in spared]  # its bursts' too
             if not event.nodes:
                 raise place.error("its buses have no load; to scale their generation, give nodes")
 

@@ -144,6 +144,7 @@ class _Reader:
         self._own = self._time_columns()
         table.require_rows()
         self._times: times.Times | None = None
+        self._clock_s: float | None = None
         self.series = list(self._series(self._columns()))
 
     def compare(self, earlier: "_Reader") -> None:
@@ -392,6 +393,13 @@ class _Reader:
             zero = self._times.of(profile.start, self._place / "start")
             if all(found[-1] < zero for found in seconds.values()):
                 raise (self._place / "start").error("after the table's last row")
+        if self._times is not None and seconds:
+            round_s = profile.compress * settings.round_ms / 1000
+            end = min(
+                max(found[-1] for found in seconds.values()), zero + settings.rounds * round_s
+            )
+            if (start := self._times.of_day(float(zero), float(end))) is not None:
+                self._clock_s = (start - (profile.at or 0) * round_s) % _DAY_S
         kept, late, passed_over, last = {}, 0, 0, 0
         for key, found in seconds.items():
             with np.errstate(over="ignore"):  # in place from here on, as a table can be very long
@@ -492,6 +500,7 @@ class _Reader:
                 rounds=when,
                 values=scaled.tobytes(),
                 compress=self._profile.compress,
+                clock_s=self._clock_s,
             )
 
 

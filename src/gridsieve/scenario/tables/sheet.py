@@ -81,8 +81,8 @@ _COUNTS = {
 # Other programs' columns that change the physics and have no key here; and the value that does not.
 _UNMODELLED = {"lines": {"gusperkm": 0}, "buses": {"pmaxpu": 1, "sign": 1, "minemwh": 0}}
 # pandapower's table of storage is its only one with the first two headings.
-_STORAGE_CHARGE = {"capacity_kwh": "max_e_mwh", "initial_soc": "soc_percent"}
-_STORAGE_LIMITS = {"min_mw": "max_p_mw", "max_mw": "min_p_mw"}
+_STORAGE_CHARGE = {"capacity_kwh": "maxemwh", "initial_soc": "socpercent"}
+_STORAGE_LIMITS = {"min_mw": "maxpmw", "max_mw": "minpmw"}
 NEEDED: dict[str, list[tuple[str, ...]]] = {  # one key of each group
     "buses": [("name",), RATINGS],
     "lines": [("from",), ("to",), _RESISTANCES],
@@ -140,18 +140,18 @@ class Sheet:
         """In pandapower's table of storage, a positive power charges. So its limits change places
         and signs, whichever keys the scenario gives them."""
         headings = self.table.headings
-        if set(_STORAGE_CHARGE.values()).isdisjoint(headings):
+        if set(map(plain, headings)).isdisjoint(_STORAGE_CHARGE.values()):
             return False
         self._named = {
             key: heading
             for key, heading in self._named.items()
-            if not (key.startswith(("min_", "max_")) and plain(heading) in ("minpmw", "maxpmw"))
+            if not (key.startswith(("min_", "max_")) and plain(heading) in _STORAGE_LIMITS.values())
         }
-        given = {key.partition("_")[0] for key in (*self._named, *self._candidates(headings))}
+        given = {key.partition("_")[0] for key in self._candidates(headings)}
+        free = {plain(one): one for one in headings if not find(one, self.source.ignore)}
         for key, heading in (_STORAGE_LIMITS | _STORAGE_CHARGE).items():
-            is_free = heading in headings and heading not in self.source.ignore
-            if is_free and key.partition("_")[0] not in given:
-                self._named[key] = heading
+            if heading in free and key.partition("_")[0] not in given:
+                self._named[key] = free[heading]
         return True
 
     def _candidates(self, headings: list[str]) -> dict[str, list[int]]:
@@ -324,6 +324,7 @@ class Sheet:
         own = data_sheets.UNITS.get(key)
         unit = self._converted.get(key, own)
         name = unit.name if unit else key.rpartition("_")[2]
+        name = "%" if name in ("percent", "pct") and own else name
         value = self.table.number(text, row, column, name, self._quantities)
         if value and own and unit and not text.endswith("%"):
             value = float(f"{value * unit.size / own.size:.15g}")
@@ -335,9 +336,10 @@ class Sheet:
                 return None
             cause = f"expected a number, got {shown(text)}; what is unknown cannot be taken for 0"
             raise self.table.at(row, column).error(cause)
-        if value and self._is_storage and self.table.headings[column] == _STORAGE_LIMITS.get(key):
-            return -value
-        return value
+        is_turned = self._is_storage and plain(self.table.headings[column]) == _STORAGE_LIMITS.get(
+            key
+        )
+        return -value if value and is_turned else value
 
     def each(self, read: Callable[[int], T], rows: Collection[int]) -> list[tuple[Place, T]]:
         """What `read` makes of these rows. The first few errors come together."""

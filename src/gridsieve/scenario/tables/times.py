@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime, time
+from datetime import UTC, datetime, time, timedelta
 from functools import cache, partial
 from zoneinfo import ZoneInfo
 
@@ -290,6 +290,21 @@ class Times:
             if np.isfinite(float(text)):
                 return float(text) * self._unit
         raise place.error(f"expected a number, as in the table, got {shown(text)}")
+
+    def of_day(self, first: float, last: float) -> float | None:
+        """The time of day of the first of these times; None unless a clock runs evenly between."""
+        if self.kind != "date":
+            return first % SECONDS_IN["days"] if self.kind == "clock" else None
+        moments = map(self._moment, (self.texts[0], self.texts[-1]))
+        zones = [self._zone] if self._zone else [one and one.tzinfo for one in moments]
+        epoch = datetime.fromtimestamp(0, UTC)
+        ends = [epoch + timedelta(seconds=at) for at in (first, last)]
+        offset, *others = {
+            end.astimezone(zone or UTC).utcoffset() for end in ends for zone in zones
+        }
+        if others or offset is None:
+            return None
+        return (first + offset.total_seconds()) % SECONDS_IN["days"]
 
     def _unit_name(self, heading: str, unit: units.Unit | None) -> str:
         """The unit that the heading states, or that a Unix time has, or else seconds."""

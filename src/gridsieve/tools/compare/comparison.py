@@ -72,7 +72,7 @@ class Comparison(Struct, kw_only=True):
             )
             if shift.node
         ]
-        summed = ", summed over the islands" * (len(self.islands) > 1)
+        summed = ", summed over the islands" if len(self.islands) > 1 else ""
         unsafe = (
             _UNJUDGED if self.added_unsafe_s is None else f"{self.added_unsafe_s:+.2f} s{summed}"
         )
@@ -89,10 +89,10 @@ class Comparison(Struct, kw_only=True):
         ends = dict.fromkeys([max(moved), min(moved)] if moved else [])
         given = " to ".join(f"{words.kwh(kwh, '+')} at {node}" for kwh, node in ends)
         unserved = sum(island.unserved_kwh for island in self.islands)
-        return [
-            *[f"A converter's energy moved by {given}."] * bool(moved),
-            *[f"Energy not served: {words.kwh(unserved, '+')}."] * bool(unserved),
-        ]
+        lines = [f"A converter's energy moved by {given}."] if moved else []
+        if unserved:
+            lines.append(f"Energy not served: {words.kwh(unserved, '+')}.")
+        return lines
 
 
 def compare(
@@ -153,7 +153,7 @@ def _differences(one: api.Run, other: api.Run) -> list[str]:
     ]
     infos = [hosts.read(run.folder) for run in (one, other)]
     marks = [info.mark or Mark() for info in infos]
-    notes = [f"The two scenarios differ in: {', '.join(keys)}."] * bool(keys)
+    notes = [f"The two scenarios differ in: {', '.join(keys)}."] if keys else []
     if marks[0].version != marks[1].version or infos[0].format != infos[1].format:
         notes.append("The two runs were made by different versions of gridsieve.")
     elif changed := difference(*(Mark(plug_ins=mark.plug_ins, files=mark.files) for mark in marks)):
@@ -185,7 +185,7 @@ def _gaps(ran: dict[str, Array]) -> list[str]:
     if not lost:
         return []
     name = max(lost, key=lost.__getitem__)
-    others = f", and some of {counted(len(lost) - 1, 'other island')}" * (len(lost) > 1)
+    others = f", and some of {counted(len(lost) - 1, 'other island')}" if len(lost) > 1 else ""
     return [f"Left out: {counted(lost[name], 'round')} of {name} that a run lacks{others}."]
 
 
@@ -263,7 +263,7 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
     unsafe_s = None if unsafe is None else unsafe * scenario.round_ms / 1000
     extremes = fleet.extremes(verdict.harm, scenario.islands)
     incidents = counted(verdict.incident_count, "incident")
-    summed = " in all islands together" * (len(verdict.islands) > 1)
+    summed = " in all islands together" if len(verdict.islands) > 1 else ""
     count = count_liars(verdict.liars, verdict)
     return Summary(
         title=title,

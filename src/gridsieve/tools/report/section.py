@@ -12,7 +12,7 @@ from gridsieve.tools.charts import Figure, pages
 from gridsieve.tools.explain.audit import Audit, AuditedIsolation, as_false
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.history import Timelines
-from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
+from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, island_clock, lanes
 from gridsieve.tools.report.wiring import Reclosing
 
 NAMES: Final = ("links", *FIGURES)
@@ -67,6 +67,7 @@ class Drawing:
             {
                 "volts": case.island.volts,
                 "round_ms": archived.settings.round_ms,
+                "clock": island_clock(case.island, archived.settings),
                 "datasets": self._rows[side],
                 "ring": ring.spec(case.island, self._rounds - 1),
                 **{

@@ -8,7 +8,8 @@ from collections.abc import Iterable, Mapping
 from typing import Any, Final, NamedTuple
 
 from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
-from gridsieve.scenario.model import Island, Settings
+from gridsieve.scenario.clock import Clock, clock_of
+from gridsieve.scenario.model import Island, Scenario
 from gridsieve.tools.charts import Spec
 from gridsieve.tools.charts.figure import INK, SOFT, styled
 from gridsieve.tools.report.events import LOADS
@@ -65,6 +66,12 @@ def rated_amperes(island: Island) -> list[float]:
     return rated + [0.0] * (len(island.meters) + len(island.plain_buses))
 
 
+def island_clock(island: Island, settings: Scenario) -> Clock | None:
+    prefix = f"{island.name}/"
+    own = (one for one in settings.series if any(node.startswith(prefix) for node in one.nodes))
+    return clock_of(own, settings.round_ms)
+
+
 def curve_rows(quantity: str, curves: Iterable[tuple[Curve, Spec]]) -> dict[str, Rows]:
     """A chart's data, given each curve with the fields that describe it."""
     found = list(curves)
@@ -85,7 +92,7 @@ class Traces:
     def __init__(
         self,
         island: Island,
-        settings: Settings,
+        settings: Scenario,
         units: str,
         domains: Domains,
         lanes: list[str],
@@ -100,7 +107,10 @@ class Traces:
             node: self._inks.get(node, color)
             for node, color in zip(named, _OWN_COLORS, strict=False)
         }
-        self._tick = settings.round_ms / 1000 if self._real else 1
+        self._clock = island_clock(island, settings) if self._real else None
+        self._origin, self._tick = 0.0, settings.round_ms / 1000 if self._real else 1
+        if self._clock:
+            self._origin, self._tick = (1000 * seconds for seconds in self._clock)
         limits = settings.limits
         self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
 
@@ -108,15 +118,9 @@ class Traces:
         names = [name for name in panels if self._has(name)]
         charts = [self._timeline() if name == "timeline" else self._chart(name) for name in names]
         for chart in charts:
-            last = chart is charts[-1]
-            title = ("seconds" if self._real else "round") if last else None
-            chart["encoding"]["x"] = {
-                "field": "time",
-                "type": "quantitative",
-                "scale": {"domain": {"expr": "[span[0] * tick, span[1] * tick]"}, "nice": False},
-                "axis": {"title": title, "tickCount": 10, "labelFlush": True},
-            }
-        values: Spec = {"span": [0, max(rounds - 1, 1)], "tick": self._tick, "picked": ""}
+            chart["encoding"]["x"] = self._time_axis(titled=chart is charts[-1])
+        values: Spec = {"span": [0, max(rounds - 1, 1)], "picked": ""}
+        values |= {"origin": self._origin, "tick": self._tick}
         values["lanes"] = self._lanes
         values["labels"] = {LOADS: LOADS} | labels(self._island, _LANE_LETTERS)
         values["inks"] = HEALTH | self._inks
@@ -129,6 +133,18 @@ class Traces:
             | {"view": spec["config"]["view"] | {"continuousWidth": _WIDTH}}
             | {"axisY": {"minExtent": 46, "maxExtent": 46, "labelLimit": 42, "title": None}},
         }
+
+    def _time_axis(self, titled: bool) -> Spec:
+        domain = {"expr": "[origin + span[0] * tick, origin + span[1] * tick]"}
+        title = "time of day" if self._clock else "seconds" if self._real else "round"
+        axis: Spec = {"title": title if titled else None, "tickCount": 10, "labelFlush": True}
+        scale: Spec = {"domain": domain, "nice": False}
+        if self._clock:
+            form = "datum.value % 1000 ? ':%S.%L' : datum.value % 60000 ? '%H:%M:%S' : '%H:%M'"
+            axis |= {"labelExpr": f"utcFormat(datum.value, {form})", "labelSeparation": 4}
+            scale["type"] = "utc"
+        kind = "temporal" if self._clock else "quantitative"
+        return {"field": "time", "type": kind, "scale": scale, "axis": axis}
 
     def _has(self, panel: str) -> bool:
         if panel == "current":
@@ -234,7 +250,7 @@ class Traces:
                 "transform": [
                     {"calculate": room, "as": "pixels"},
                     {"filter": f"datum.lasts > span[0] && datum.pixels > 30 && {each} > 15"},
-                    {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
+                    {"calculate": "origin + max(datum.round, span[0]) * tick", "as": "time"},
                 ],
                 "mark": words | {"clip": True, "limit": {"expr": "datum.pixels"}},
                 "encoding": {"text": {"field": "label"}},
@@ -276,7 +292,7 @@ def _points(factor: str, fields: tuple[str, ...] = ("value",)) -> list[Spec]:
     scaled = zip(fields, ("y", "y2"), strict=False)
     return [
         {"flatten": ["round", *fields]},
-        {"calculate": "datum.round * tick", "as": "time"},
+        {"calculate": "origin + datum.round * tick", "as": "time"},
         *(
             {"calculate": f"isValid(datum.{name}) ? datum.{name} * {factor} : null", "as": to}
             for name, to in scaled
@@ -344,11 +360,11 @@ def _range(name: str, factor: float) -> list[Spec]:
 
 def _spans(data: str, mark: Spec) -> Spec:
     """A span of one round stays two pixels wide."""
-    end = "max(datum.until, datum.round + (span[1] - span[0]) / 400) * tick"
+    end = "origin + max(datum.until, datum.round + (span[1] - span[0]) / 400) * tick"
     return {
         "data": {"name": data},
         "transform": [
-            {"calculate": "datum.round * tick", "as": "time"},
+            {"calculate": "origin + datum.round * tick", "as": "time"},
             {"calculate": end, "as": "end"},
         ],
         "mark": mark,
@@ -373,7 +389,7 @@ def _blanks() -> list[Spec]:
             "data": {"name": "blank"},
             "transform": [
                 {"filter": f"{seen} > 0.06"},
-                {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
+                {"calculate": "origin + max(datum.round, span[0]) * tick", "as": "time"},
             ],
             "mark": words,
             "encoding": {"y": {"value": 12}, "text": {"field": "label"}},

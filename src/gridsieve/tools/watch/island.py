@@ -23,6 +23,7 @@ from gridsieve.tools.report.traces import (
     UNITS,
     Traces,
     curve_rows,
+    island_clock,
     lanes,
     rated_amperes,
 )
@@ -264,6 +265,7 @@ class IslandView:
             view["side"] = {
                 "volts": self._island.volts,
                 "round_ms": self._settings.round_ms,
+                "clock": island_clock(self._island, self._settings),
                 "datasets": ring.rows(self._island) | {name: [] for name in _UNUSED_DATA},
                 "ring": ring.spec(self._island, end - 1),
                 **{units: own.spec(_PANELS, WINDOW_ROUNDS) for units, own in traces.items()},

@@ -165,6 +165,7 @@ class Viewer {
     const [voltage, share] = [this.#bounds(side, "voltage"), this.#bounds(side, "share")];
     const told = ({ ends }, factor, digits) => [...new Set(ends.map((end) => (end * factor).toFixed(digits)))].join(" to ");
     const words = [`${((this.now * side.round_ms) / 1000).toFixed(2)} s, round ${this.now.toLocaleString("en")}`];
+    if (side.clock) words[0] += `, at ${new Date(1000 * (side.clock[0] + this.now * side.clock[1])).toISOString().slice(11, 19)}`;
     if (voltage) words.push(`${this.picked}: ${told(voltage, side.volts, 1)} V`);
     if (share) words.push(`${told(share, share.rated_a, 1)} A, ${told(share, 100, 0)}% of rating`);
     const charge = side.datasets.charge && this.#bounds(side, "charge");
