@@ -94,7 +94,7 @@ def record(scenario):
     rows, alarms = np.full((scenario.rounds, 4, island.size), np.nan), set()
     for round, row in enumerate(rows):
         world.run_until(round + 1)
-        row[0], row[1] = list(world._plant.voltage), list(world._plant.share)
+        row[0], row[1] = list(world.plant.voltage), list(world.plant.share)
         for node, station in enumerate(world.stations):
             if station.node and healthy[node]:
                 output = station.node._controller.output

@@ -13,4 +13,7 @@ CI found it. `test_hosts_on_one_machine_leave_room_for_each_other` got an advice
 
 **Wrong guess.** [An earlier mend of this test](two-live-tests-passed-by-a-hair.md) said that the policy takes 1.44 on any processor. That held only while the warm-up ran it.
 
-**Open, with no attempt and no test.** The advice should go by what a round costs when every message arrives. No verdict rests on it.
+**Mend.** A controller times its inbox apart from the rest of its round, and counts the messages that its policy was asked about. The cost is that rest, plus one judged message for each neighbor. So it no longer depends on how many a run got.
+Counting datagrams would not do: those of a neighbor that is joining are not judged, and a run that misses rounds has many.
+
+**Test.** `test_a_rounds_cost_is_that_with_all_messages_however_many_a_run_got` has no clock.

@@ -12,7 +12,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.system.version import __version__ as __version__
 
 if TYPE_CHECKING:
-    from gridsieve.api import Run, build, compare, load, open_run, replay, run, save
+    from gridsieve.api import Run, build, compare, load, open_run, replay, run, save, start
 
 __all__ = [
     "InputError",
@@ -25,6 +25,7 @@ __all__ = [
     "replay",
     "run",
     "save",
+    "start",
 ]
 
 

@@ -9,6 +9,7 @@ import os
 import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
@@ -30,10 +31,11 @@ if TYPE_CHECKING:
     import pyarrow
 
     from gridsieve.judge.verdict import Verdict
+    from gridsieve.runner.stepping import Simulation
     from gridsieve.tools.charts import Figure
     from gridsieve.tools.compare import Comparison
 
-__all__ = ["Run", "build", "compare", "load", "open_run", "replay", "run", "save"]
+__all__ = ["Run", "build", "compare", "load", "open_run", "replay", "run", "save", "start"]
 
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
@@ -229,6 +231,7 @@ def replay(
     policy: str | type | None = None,
     programs: Sequence[Sequence[str]] = (),
     trust_code: bool = False,
+    trace: str | None = None,
     workers: int | None = None,
     report: bool | None = None,
 ) -> Run:
@@ -236,6 +239,7 @@ def replay(
 
     ``policy`` and the commands in ``programs`` take the place of the run's own.
     ``trust_code`` allows it to run the code that the folder holds or names.
+    ``trace`` names a node, whose rounds go into the table ``trace``.
     """
     from gridsieve.runner import replaying
 
@@ -247,11 +251,34 @@ def replay(
         policy=policy,
         programs=programs,
         trust_code=trust_code,
+        trace=trace,
         workers=workers,
     )
+    return _concluded(folder, workers=workers, report=out is not None if report is None else report)
+
+
+def start(
+    scenario: Source,
+    out: str | Path | None = None,
+    *,
+    agents: Sequence[str] | Mapping[str, str] = (),
+    report: bool | None = None,
+) -> Simulation[Run]:
+    """Begin a virtual run that goes on by one round at each ``step``. ``finish`` gives its `Run`.
+
+    ``agents`` are the nodes that the caller acts for: liars, or by node a "liar" or a "detector".
+    """
+    from gridsieve.runner.stepping import Simulation
+
+    roles = agents if isinstance(agents, Mapping) else dict.fromkeys(agents, "liar")
+    conclude = partial(_concluded, report=out is not None if report is None else report)
+    return Simulation(resolve(scenario), roles, temporary.folder(out), conclude)
+
+
+def _concluded(folder: Path, *, report: bool, workers: int | None = None) -> Run:
     result = open_run(folder, workers=workers)
     result.save()
-    if out is not None if report is None else report:
+    if report:
         result.report(workers=workers)
     return result
 

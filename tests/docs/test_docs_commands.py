@@ -26,6 +26,7 @@ FOLLOWED = [
     "custom-plant",
     "incident",
     "own-grid",
+    "stepping",
     "study",
     "sweeps",
 ]

@@ -334,6 +334,15 @@ def test_a_run_that_missed_over_one_percent_is_not_real_time(run, overrun, real_
     assert run.judge().real_time == real_time
 
 
+@pytest.mark.parametrize("policy", ["screened", "/mine.py:Mine"])
+def test_real_time_with_a_users_code_says_which_work_it_could_not_see(run, policy):
+    run.plan(lambda plan: setattr(plan.control, "policy", policy))
+    run.info(engine="live")
+    verdict = run.judge()
+    assert verdict.real_time
+    assert ("that work was not seen" in " ".join(verdict.notes)) == (policy != "screened")
+
+
 def test_a_round_is_overrun_by_its_own_length_when_the_pace_changes(run):
     run.set("rounds", "round >= 0", late_ms=15.0)
     paces = [{"round": 0, "seconds": 0, "slowdown": 1}, {"round": 100, "seconds": 3, "slowdown": 2}]

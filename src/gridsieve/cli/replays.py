@@ -23,6 +23,7 @@ from gridsieve.errors import InputError
     help="Run this in place of the run's program. If it had several, give one for each.",
 )
 @click.option("--trust-code", is_flag=True, help="Allow running the code that DIR holds or names.")
+@click.option("--trace", metavar="NODE", help="Write what this node got and did to a table.")
 @shell.workers_option
 @runs.report_option
 def replay(
@@ -32,6 +33,7 @@ def replay(
     policy: str | None,
     commands: tuple[str, ...],
     trust_code: bool,
+    trace: str | None,
     workers: int | None,
     report: bool,
 ) -> Answer:
@@ -49,6 +51,7 @@ def replay(
         policy=policy,
         programs=programs,
         trust_code=trust_code,
+        trace=trace,
         workers=workers,
     )
     return runs.judged(out, workers, report)

@@ -109,6 +109,7 @@ class Pipes:
 
     def __init__(self, program: Program) -> None:
         self.program = program
+        self.stderr: int | None = None  # a descriptor for its own, in place of ours
         self.kept: ProgramProcess | None = None  # beyond a live node's end, for its parent to end
         (stdin, self.input), (self.output, stdout), (keeper, leash) = (os.pipe() for _ in range(3))
         self.far_ends = [stdin, stdout, keeper]
@@ -157,6 +158,9 @@ class Pipes:
                     return
                 time.sleep(_LOOK_S)
 
+    def send(self, line: bytes) -> None:
+        os.write(self.input, line + b"\n")
+
     def expect(self, round: int, neighbors: int = 0) -> None:
         """It has been asked about this round, or greeted if that is -1."""
         self._answer[:] = bytes(_LONGEST_ANSWER_BYTES)
@@ -177,7 +181,7 @@ class Pipes:
                 raise EOFError
             line = self._line()
         if _is_whole(line):
-            answer = self._parse(line)
+            answer = self.parse(line)
             self._shared[_OWED] = False
             return answer
         looked, self._looked = self._looked, time.monotonic()
@@ -192,7 +196,7 @@ class Pipes:
     def _line(self) -> bytes:
         return bytes(self._answer).rstrip(b"\0")
 
-    def _parse(self, line: bytes) -> ProgramAnswer:
+    def parse(self, line: bytes) -> ProgramAnswer:
         round, neighbors = self._shared[_ROUND], self._shared[_NEIGHBORS]
         if round < 0:
             if line.split() != [b"ready"]:
@@ -238,6 +242,7 @@ class ProgramProcess:
                 view.command(pipes.program.command),
                 stdin=stdin,
                 stdout=stdout,
+                stderr=pipes.stderr,
                 process_group=keeper.pid,
             )
         except OSError as error:
@@ -280,7 +285,7 @@ class ProgramProcess:
         """Send a round's line, in which it is to mark so many neighbors."""
         self._round = round
         try:
-            os.write(self.pipes.input, _encode(numbers)[1:-1].replace(b",", b" ") + b"\n")
+            self.pipes.send(_encode(numbers)[1:-1].replace(b",", b" "))
         except BrokenPipeError:
             raise self._death("closed its input") from None
         except BlockingIOError:

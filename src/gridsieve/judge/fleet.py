@@ -73,6 +73,10 @@ _SLOW_START = (
     "A plug-in or program was too slow to start after a crash: {}. "
     "That time is no part of the crash. Such code needs --slowdown."
 )
+_UNTIMED = (
+    "Real time is measured in each node's own threads and processes. If your code leaves work to "
+    "another program, such as a server, and does not wait for it, that work was not seen."
+)
 _THINNED = (
     "For the budget of disk, {} of the rounds are kept and can be judged again. "
     "That nothing broke in the others is the word of the judge that saw them as they ran."
@@ -215,6 +219,10 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
             f"The code of {often[0]} took longer than a round in {run.overruns[often[0]]} of "
             f"{run.rounds_run} rounds, which is too slow for real time.{also}"
         )
+    real_time = bool(times) and all(cell.real_time for cell in times)
+    is_customized = any(":" in scenario.control_of(one).policy for one in scenario.islands)
+    if real_time and (is_customized or scenario.programs):
+        notes.append(_UNTIMED)
     if starts := [f"{seen.node} in round {seen.round}" for seen in run.slow_starts]:
         notes.append(_SLOW_START.format(_some(starts)))
     if slow := [outcome.verdict.name for outcome in outcomes if outcome.unsafe_while_held_up]:
@@ -244,7 +252,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         rounds=scenario.rounds,
         rounds_run=run.rounds_run,
         slowdown=run.slowdown if run.engine == "live" else None,
-        real_time=bool(times) and all(cell.real_time for cell in times),
+        real_time=real_time,
         cells=times,
         status=worst(["held", *promises.values()]),
         promises=promises,

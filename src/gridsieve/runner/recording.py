@@ -75,7 +75,7 @@ def record(
         precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
         _check_rig(checked, drive_rig)
         scenario = _rehearsed(scenario, workers)
-        exits.enter_context(_claim(scenario, out, engine, hosts, sync))
+        exits.enter_context(claim(scenario, out, engine, hosts, sync))
         if engine == "virtual":
             from gridsieve.engine import virtual
 
@@ -159,7 +159,7 @@ def _check_room(scenario: Scenario, out: Path) -> None:
     limits.check(workers=0, descriptors=0, folder=out, disk_bytes=size)
 
 
-def _claim(
+def claim(
     scenario: Scenario, out: Path, engine: str, hosts: Hosts | None, sync: bool
 ) -> AbstractContextManager[None]:
     """The hosts of one run may share a file system, and each may come back to its own part."""

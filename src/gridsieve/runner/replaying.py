@@ -41,6 +41,7 @@ def replay(
     policy: str | type | None = None,
     programs: Sequence[Sequence[str]] = (),
     trust_code: bool = False,
+    trace: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
 ) -> None:
@@ -50,6 +51,8 @@ def replay(
     chosen = names if island is None else [Place(str(folder)).choose("island", island, names)]
     numbers = [names.index(name) for name in chosen]
     as_run = original.scenario if island is None else _only(original.scenario, numbers[0])
+    if trace is not None:
+        Place("--trace").choose("node", trace, [n for one in as_run.islands for n in one.nodes])
     given = _given(policy, programs)
     scenario = _with_code(as_run, given, policy is not None)
     changed = _code(given) if policy is None else [given.control.policy, *_code(given)]
@@ -66,7 +69,9 @@ def replay(
         beside = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
         with folders.claim(out / "scenario.toml", scenarios.dumps(scenario), beside):
             options: dict[str, Any] = {"changed": [*dict.fromkeys(changed)], "workers": workers}
-            engine.replay(original, surveys, scenario, out, progress=progress, **options)
+            engine.replay(
+                original, surveys, scenario, out, progress=progress, traced=trace, **options
+            )
 
 
 def _code(scenario: Scenario) -> list[str]:

@@ -108,18 +108,16 @@ import os, sys, time
 while not os.path.exists(sys.argv[1]): time.sleep(0.01)
 while time.process_time() < 0.6: pass
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like any program")
 
 
 @pytest.mark.serial
-@pytest.mark.parametrize(
-    ("cue", "named"), [("out/run.json", []), pytest.param("job", [A], marks=UNSEEN)]
-)
-def test_work_that_is_left_to_a_server_is_named(start, write, tmp_path, cue, named):
+@pytest.mark.parametrize("cue", ["out/run.json", "job"])
+def test_the_verdict_says_that_it_cannot_see_work_left_to_a_server(start, write, tmp_path, cue):
     """Two worlds, in which the node does the same. In one the program works for its own reasons."""
     write(scenario(100))
     with subprocess.Popen([sys.executable, "-c", SERVER, cue], cwd=tmp_path) as server:
         run = start("out", *policy(tmp_path, f"if me == '{A}' and round == 40: open('job', 'w')"))
         run.process.wait(120)
         server.kill()
-    assert [slow["node"] for slow in run.manifest["slow_code"]] == named
+    assert run.manifest["slow_code"] == []
+    assert ("that work was not seen" in " ".join(run.summary["notes"])) == run.summary["real_time"]

@@ -30,6 +30,7 @@ from gridsieve.engine.live.processes.affinity import (
 )
 from gridsieve.engine.live.processes.loops import ControllerLoop, PlantLoop, Terminal
 from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.stopwatch import CostMeter
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
@@ -265,3 +266,21 @@ def test_a_controller_gets_each_datagram_once_whatever_its_size_and_none_late(is
     (note,) = [note for note in heard if note.startswith(b"\n~")]
     rows = [trace(20 + is_over, kit.neighbors[0], kit.place, RECEIVED, one) for one in traced]
     assert note.partition(b",")[2].decode() == b"".join(rows).hex()
+
+
+@pytest.mark.parametrize("judged_of_three", [0.3, 1, 3, 6])
+def test_a_rounds_cost_is_that_with_all_messages_however_many_a_run_got(
+    monkeypatch, judged_of_three
+):
+    """Each message takes 3 ms, and the rest of a round 1 ms. Every second round is skipped."""
+    spent_s, (_, pages) = [0.0], shared_memory(40)
+    monkeypatch.setattr(time, "process_time", lambda: spent_s[0])
+    meter = CostMeter(pages, 12, 3)
+    for turn in range(100):
+        before, judged = (int(judged_of_three * at) for at in (turn, turn + 1))
+        meter.begin_inbox()
+        spent_s[0] += 0.003 * (judged - before)
+        meter.end_inbox()
+        spent_s[0] += 0.001
+        meter.end_round(2 * turn, judged)
+    assert pages.get(0, status.REAL_COST) == pytest.approx(0.010)

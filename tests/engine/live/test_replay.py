@@ -7,6 +7,7 @@ import struct
 import subprocess
 import sys
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -32,6 +33,7 @@ sys.stdin.readline()
 print("ready", flush=True)
 for line in sys.stdin:
     round, _, setpoint, *rest = map(float, line.split())
+    print('=seen', int(round), file=sys.stderr, flush=True)
     print(int(round), setpoint + 0.02 * rest[6] + 0.0 * (round >= 100), flush=True)
 """
 EVENTS = [
@@ -173,6 +175,27 @@ def test_a_breakpoint_stops_time_and_no_watchdog_ends_it(live, shell):
     assert "at 95" in done.stdout and "Every row is identical" in done.stdout, done.stderr
 
 
+def test_a_trace_has_all_that_a_node_got_and_did(live):
+    again = api.replay(live, island="isle-0", trust_code=True, trace="isle-0/0")
+    trace, own = again.frame("trace"), again.frame("rounds").query("node == 'isle-0/0'")
+    by_kind = dict(list(trace.groupby("what")))
+    commands = by_kind["command"]
+    assert again.verdict.replay.identical and list(commands["round"]) == list(own["round"])
+    assert np.allclose(commands.setpoint, own.setpoint, atol=1e-5, equal_nan=True)
+    heard = by_kind["message"].groupby("round").peer.nunique()
+    assert dict(heard) == {
+        r: bits.bit_count() for r, bits in own[["round", "delivered"]].values.tolist() if bits
+    }
+    assert by_kind["message"].query("peer == 'isle-0/2' and dated >= 110").est_share.eq(0).all()
+    assert list(by_kind["stderr"].text) == [f"=seen {round}" for round in own["round"]]
+    for kind in ("input", "output"):
+        assert [int(line.split()[0]) for line in by_kind[kind].text[1:]] == list(own["round"])
+    sensed = again.frame("plant").query("node == 'isle-0/0'").set_index("round").sensed_voltage
+    assert np.allclose(by_kind["sample"].voltage, sensed[by_kind["sample"].dated], atol=1e-5)
+    assert by_kind["mark"].query("peer == 'isle-0/2'").text.str.startswith("hijacked: ").any()
+    assert by_kind["sent"].peer.nunique() == 3 and len(by_kind["start"]) == 1
+
+
 def piece(node, data):
     packed = bz2.compress(data)
     return struct.pack("<iII", node, 0, len(packed)) + packed
@@ -237,6 +260,31 @@ def test_a_policy_that_failed_live_fails_again_and_its_mend_gets_through(tmp_pat
     mended = api.replay(folder, policy="screened").verdict
     assert not mended.errors and mended.status == "inconclusive"
     assert last < again.rounds_run <= mended.rounds_run < 400
+
+
+DAWDLES = """
+import time
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def steer(self, own, message):
+        if 49 + self.site.index <= own.round < 60:
+            time.sleep(0.4)
+        return super().steer(own, message)
+"""
+
+
+def test_a_round_that_a_kill_cut_short_commits_nothing_in_the_replay_either(start, write, tmp_path):
+    """A commit is due in about round 50, and each node is killed in one of those rounds."""
+    (tmp_path / "mine.py").write_text(DAWDLES)
+    write(
+        scenario(
+            90, {"at": 58, "until": 66, "do": "crash", "nodes": [f"isle-0/{n}" for n in range(4)]}
+        )
+    )
+    run = start("out", "--slowdown", 1, "--policy", "mine.py:Mine")
+    run.ends(0, 1, 3)
+    assert replayed(run.out).first_difference is None
 
 
 def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, shell):

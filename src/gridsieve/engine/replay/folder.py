@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gridsieve.engine import virtual
 from gridsieve.engine.progress import Progress
+from gridsieve.engine.replay import trace
 from gridsieve.engine.replay.comparison import first_difference
 from gridsieve.engine.replay.original import Original
 from gridsieve.engine.replay.playback import Playbacks
@@ -39,6 +40,7 @@ def replay(
     out: Path,
     *,
     changed: list[str],
+    traced: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
 ) -> None:
@@ -46,7 +48,7 @@ def replay(
 
     ``changed`` names the code that is not the live run's. Its failure is in the records.
     """
-    hidden, worlds = out / _HIDDEN, Playbacks(original, surveys)
+    hidden, worlds = out / _HIDDEN, Playbacks(original, surveys, traced)
     with folders.running(out):
         hidden.mkdir()
         try:
@@ -63,7 +65,7 @@ def replay(
             _add_measured(original, surveys, scenario, hidden, info)
             info.save(hidden, sync=False)
             for path in hidden.iterdir():
-                if names.matches(path.name, names.RECORDS):
+                if names.matches(path.name, (*names.RECORDS, trace.FILE_NAME)):
                     path.replace(out / path.name)
         finally:
             shutil.rmtree(hidden)

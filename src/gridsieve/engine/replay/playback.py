@@ -12,6 +12,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.engine.replay.original import Attendance, Original
 from gridsieve.engine.replay.players import NodePlayer, PlantPlayer, Player
 from gridsieve.engine.replay.survey import KEPT_ROUNDS, Survey
+from gridsieve.engine.replay.trace import Trace
 from gridsieve.engine.virtual.island import Job, Watcher, secret_of
 from gridsieve.engine.virtual.network import LinkEnds
 from gridsieve.engine.virtual.world import BaseWorld, Station
@@ -27,6 +28,7 @@ class Playbacks:
 
     original: Original
     surveys: list[Survey]
+    traced: str | None  # a node
 
     def __call__(
         self,
@@ -36,7 +38,11 @@ class Playbacks:
         watcher: Watcher,
         position: Any,
     ) -> BaseWorld:
-        return Playback(self.original, self.surveys[number], job, number, note, watcher, position)
+        world = Playback(self.original, self.surveys[number], job, number, note, watcher, position)
+        for node in world.nodes:
+            if node.station.kit.name == self.traced:
+                node.trace = Trace(job.out, node.station.kit)
+        return world
 
 
 class Playback(BaseWorld):
@@ -91,6 +97,12 @@ class Playback(BaseWorld):
         if self.plant.has_begun:
             self.enter_plant(self.round, True)
             self.plant.plant.end()
+
+    def close(self) -> None:
+        super().close()
+        for node in self.nodes:
+            if node.trace:
+                node.trace.close()
 
     def open_window(self, rounds: int) -> None:
         self.window_end = self.round + rounds

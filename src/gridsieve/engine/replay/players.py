@@ -20,6 +20,7 @@ from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ReplayWriter
+from gridsieve.engine.replay.trace import Trace
 from gridsieve.engine.virtual.world import Station
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
@@ -68,8 +69,12 @@ class Player(ABC):
         if round >= self._island.end:
             return None
         late_ms = self._island.attendance.late_ms(round, self.place)
-        is_last = self._following is None or isinstance(self._following[1], tape.Boot)
-        return None if math.isnan(late_ms) and (is_last or round >= start.logged) else late_ms
+        is_cut_short = self._is_last() or round >= start.logged
+        return None if math.isnan(late_ms) and is_cut_short else late_ms
+
+    def _is_last(self) -> bool:
+        """Whether its life ends with the next item, perhaps in the middle of it."""
+        return self._following is None or isinstance(self._following[1], tape.Boot)
 
     @abstractmethod
     def forget(self, round: int) -> None:
@@ -176,8 +181,9 @@ class NodePlayer(Player):
         self.links: list[tuple[NodePlayer, int]] = []  # by slot: the neighbor, and its slot
         self.sent: dict[int, list[list[bytes]]] = {}  # by round, slot and place
         self.setpoints: dict[int, float] = {}  # by round
-        self.unfated: list[bytes] = []  # sent to it by changed code, beyond what the tape names
-        self._notes = Notes(lambda line: first_round(line) < island.end and note(line))
+        self.unfated: list[tuple[int, bytes]] = []  # from changed code, beyond the tape's names
+        self.trace: Trace | None = None
+        self._note, self._notes = note, Notes(self._write_note)
         self._frame = Frame()
         self._sample: Sample | None = None
         self._last_round = -1
@@ -199,6 +205,8 @@ class NodePlayer(Player):
 
     def _play(self, start: Start, item: tape.Item) -> None:
         self._island.enter(self.due, self.place, isinstance(item, tape.Boot))
+        if self.trace:
+            self.trace.round = max(self.trace.round, self.due)
         match item:
             case tape.Round():
                 self._run(start, item)
@@ -210,14 +218,27 @@ class NodePlayer(Player):
             case tape.Boot():
                 self._boot(item)
 
+    def _write_note(self, line: bytes) -> None:
+        if first_round(line) < self._island.end:
+            self._note(line)
+        if self.trace:
+            self.trace.note(line)
+
     def _run(self, start: Start, met: tape.Round) -> None:
         round, node = met.round, self._node
         if samples := self._island.plant.samples.get(-1 if met.sample is None else met.sample):
             self._sample = samples[self.place]
+            if self.trace:
+                self.trace.sample(self._sample)
+        if self._is_last():  # so no write ends in it unless the tape says so
+            for polls in met.polls:
+                polls.append(tape.BUSY)
         node.set_stride(met.stride)
         self._writer.polls = met.polls[0]
         node.begin(round, self._sample)
-        for datagram in self._inbox(met):
+        for slot, datagram in self._inbox(met):
+            if self.trace:
+                self.trace.datagram("message", slot, datagram)
             self._frame.load(datagram)
             node.receive(self._frame)
         node.end(round)
@@ -228,16 +249,16 @@ class NodePlayer(Player):
         if late_ms is not None:
             _extend(self.rows, Rows(0, self.place, round, bytes(self.station.log.rows)), ROW_SIZE)
 
-    def _inbox(self, met: tape.Round) -> list[bytes]:
+    def _inbox(self, met: tape.Round) -> list[tuple[int, bytes]]:
         """A name may stand for nothing: changed code sends less, or a lost round sent it."""
         inbox, self.unfated = self.unfated, []
         for slot, round, place in met.heard:
             if slot < 0:
-                inbox.append(np.float64(place).tobytes())  # all that counts of a stray
+                inbox.append((slot, np.float64(place).tobytes()))  # all that counts of a stray
                 continue
             sender, far_slot = self.links[slot]
             if round in sender.sent:
-                inbox += sender.sent[round][far_slot][place : place + 1]
+                inbox += ((slot, one) for one in sender.sent[round][far_slot][place : place + 1])
         return inbox
 
     def _send(self, met: tape.Round) -> None:
@@ -249,8 +270,14 @@ class NodePlayer(Player):
             if frame.size():
                 sent[slot].append(frame.dump())
             if slot in met.sent:
-                self.links[slot][0].unfated += sent[slot][met.sent[slot] :]
+                receiver, far_slot = self.links[slot]
+                receiver.unfated += ((far_slot, one) for one in sent[slot][met.sent[slot] :])
         self.sent[met.round], self.setpoints[met.round] = sent, node.setpoint
+        if self.trace:
+            for slot, own in enumerate(sent):
+                for datagram in own:
+                    self.trace.datagram("sent", slot, datagram)
+            self.trace.add("command", setpoint=node.setpoint)
 
     def _obey(self, start: Start, order: tape.Order) -> None:
         kit, event = self.station.kit, order.event
@@ -277,6 +304,8 @@ class NodePlayer(Player):
         kit = station.kit._replace(far_slots=boot.far_slots)
         self._writer = ReplayWriter(kit, station.drive, boot.first_setpoint, self._note_write)
         self._sample, self.unfated = None, []
+        if self.trace:
+            self.trace.add("start", setpoint=self._writer.found.setpoint)
         station.node = self._node = Node(
             kit,
             boot.incarnation,
@@ -284,6 +313,7 @@ class NodePlayer(Player):
             station.log,
             self._notes,
             station.announce,
+            pipes=self.trace.pipes() if self.trace else None,
         )
 
     def _note_write(self, round: int, count: int) -> None:

@@ -55,7 +55,7 @@ def run(
     the round, sender, receiver and bytes of each datagram that gets through the weather.
     """
     with plugins.fixed(scenario):
-        job = _job(scenario, out, sync, build, tap)
+        job = job_of(scenario, out, sync, build, tap)
         job.worlds = worlds
         tally = _Tally(job, progress or Silent())
         count = min(workers or pools.cores(), len(job.parts))
@@ -72,7 +72,7 @@ def run(
                     raise SimulatorError(info.failures[0])
 
 
-def _job(
+def job_of(
     scenario: Scenario,
     out: Path,
     sync: bool,

@@ -61,7 +61,8 @@ class Job:
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
     copy: Copy | None = None  # of the user's files
-    # A replay's, in place of ``_simulated``. No watchdog limits its code, and each island runs on.
+    # In place of ``_simulated``, for a replay or for steps. No watchdog then limits the code, and
+    # one island's failure stops no other.
     worlds: Callable[..., BaseWorld] | None = None
 
 
@@ -92,6 +93,12 @@ def _rare_collections() -> Iterator[None]:
 @_rare_collections()
 def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) -> None:
     """Whatever ends the island's run, its log is whole up to there. A failure stops all islands."""
+    for _ in island_rounds(job, number, watcher, position):
+        pass
+
+
+def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None) -> Iterator[int]:
+    """The same in steps. It yields how many rounds have run: after the start, and after each."""
     part, key = job.parts[number], SegmentKey(number, 0, 0)
     file = log.Log(job.out, number, 0, sync=False)
     start = Start(engine="virtual", mark=job.mark, files=job.files if number == 0 else {})
@@ -113,7 +120,8 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             if world.round == 0:
                 world.start()
                 cpu_s = _cpu_seconds(job)
-            _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
+                yield 0
+            yield from _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
             if is_over := world.round == world.end or watcher.stopping():
                 world.end_plant()
                 world.check_programs(world.stations)
@@ -155,7 +163,7 @@ def _cpu_seconds(job: Job) -> float:
     return kernel.family_cpu_seconds(os.getpid()) if job.foreign else time.thread_time()
 
 
-def _run_window(world: BaseWorld, number: int, watcher: Watcher, seconds: float) -> None:
+def _run_window(world: BaseWorld, number: int, watcher: Watcher, seconds: float) -> Iterator[int]:
     """Where a segment ends has no effect on the tables, so the wall clock may decide it."""
     stride = min(_STRIDE // len(world.stations), _MOST_STRIDE_ROUNDS)
     deadline = time.monotonic() + seconds
@@ -163,6 +171,7 @@ def _run_window(world: BaseWorld, number: int, watcher: Watcher, seconds: float)
         end = min(world.window_end, world.round + stride)
         while world.round < end and not watcher.stopping():
             world.run_until(world.round + 1)
+            yield world.round
         world.leave_nodes()
         watcher.advanced(number, world.round)
         if time.monotonic() >= deadline:

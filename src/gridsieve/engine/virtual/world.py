@@ -123,7 +123,7 @@ class BaseWorld:
 
 @final
 class World(BaseWorld):
-    _plant: Plant  # from ``start`` on
+    plant: Plant  # from ``start`` on
 
     def __init__(
         self,
@@ -150,13 +150,13 @@ class World(BaseWorld):
 
     def start(self) -> None:
         self.enter_plant(0, True)
-        self._plant = plants.plant(self._scenario, self._scenario.islands[0])
+        self.plant = plants.plant(self._scenario, self._scenario.islands[0])
         for station in self.stations:
             self._start(station)
 
     def end_plant(self) -> None:
         self.enter_plant(self.round, True)
-        self._plant.end()
+        self.plant.end()
 
     def open_window(self, rounds: i64) -> None:
         self._plant_rows = []
@@ -179,7 +179,7 @@ class World(BaseWorld):
             self.round += 1
 
     def _run(self, round: i64) -> None:
-        plant, stations = self._plant, self.stations
+        plant, stations = self.plant, self.stations
         self.enter_plant(round, False)
         plant.step(round)
         self._plant_rows.append(plant_row(round, plant))
@@ -207,7 +207,7 @@ class World(BaseWorld):
         for slot, box in enumerate(boxes):
             frames[slot] = box
         if node.is_plain() and not station.backlog:
-            station.sample = self._plant.sample(index, station.sample)
+            station.sample = self.plant.sample(index, station.sample)
             node.begin(round, station.sample)
             for box in boxes:
                 for datagram in box.first:
@@ -219,7 +219,7 @@ class World(BaseWorld):
             node.end(round)
         else:
             inbox, station.backlog = station.backlog + station.ends.take(round), []
-            node.step(round, self._plant.sample(index), inbox)
+            node.step(round, self.plant.sample(index), inbox)
         for slot, datagram in node.datagrams:
             boxes[slot].first += (datagram,)
         if self._tap is not None:

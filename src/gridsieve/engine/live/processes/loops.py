@@ -202,18 +202,23 @@ class ControllerLoop:
             self.tape.begin(round, i64(-1) if sample is None else sample.round, stride)
             node.set_stride(stride)
             node.begin(round, sample)
+            meter = None if clock.waits else self.meter
+            if meter is not None:
+                meter.begin_inbox()
             if inbox is not None:
                 self._hand_over(node, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
             else:
                 self._hand_over_in_place(node, round)
+            if meter is not None:
+                meter.end_inbox()
             self.tape.flush()
             node.end(round)
             self._send(node, round, frames)
             period, now = clock.period, clock.now()
             if is_timed:
                 self.stopwatch.stop(now - woke, period)
-            if not clock.waits and self.meter is not None:
-                self.meter.end_round(round)
+            if meter is not None:
+                meter.end_round(round, node.judged())
             wires.command(self._command.words, node.setpoint, round)
             self._command.store()
             behind_s = max(0.0, now - began)

@@ -85,21 +85,38 @@ class Stopwatch:
 
 @final
 class CostMeter:
-    """Posts the mean CPU time of a controller's rounds, from some round on.
+    """Posts the CPU time that a controller's round takes if every neighbor's message is judged.
 
-    Skipped ones count as the one before them, as those that follow a skip do less than usual.
+    A run that misses rounds judges fewer, so messages are timed apart from the rest of a round.
+    For the rest, skipped rounds count as the one before them, as those after a skip do less.
+    Rounds before the ``first`` are cold, and do not count.
     """
 
-    def __init__(self, page: StatusPages, first: int) -> None:
-        self._page, self._first = page, first
+    def __init__(self, page: StatusPages, first: int, neighbors: int) -> None:
+        self._page, self._first, self._neighbors = page, first, neighbors
         self._last, self._last_s, self._ended_s = -1, 0.0, 0.0
-        self._rounds, self._sum_s = 0, 0.0
+        self._rounds, self._rest_s = 0, 0.0
+        self._inbox_s = self._inboxes_s = 0.0  # in this round, and in all that count
+        self._uncounted = 0  # of the messages that were judged
 
-    def end_round(self, round: int) -> None:
+    def begin_inbox(self) -> None:
+        self._inbox_s = -time.process_time()
+
+    def end_inbox(self) -> None:
+        self._inbox_s += time.process_time()
+
+    def end_round(self, round: int, judged: int) -> None:
+        """``judged`` counts the messages since its start."""
         if self._last >= self._first and self._last_s:
             self._rounds += round - self._last
-            self._sum_s += (round - self._last) * self._last_s
-            self._page.set(0, REAL_COST, self._sum_s / self._rounds)
+            self._rest_s += (round - self._last) * self._last_s
+            self._inboxes_s += self._inbox_s
+            full_rounds = (judged - self._uncounted) / self._neighbors or self._rounds
+            self._page.set(
+                0, REAL_COST, self._rest_s / self._rounds + self._inboxes_s / full_rounds
+            )
+        else:
+            self._uncounted = judged
         now_s = time.process_time()
-        self._last_s = now_s - self._ended_s if self._last >= 0 else 0.0
+        self._last_s = now_s - self._ended_s - self._inbox_s if self._last >= 0 else 0.0
         self._last, self._ended_s = round, now_s

@@ -1,0 +1,138 @@
+"""A virtual run that is taken a round at a time, with agents."""
+
+import os
+import sys
+
+import gymnasium.utils.env_checker
+import pytest
+
+import gridsieve
+from gridsieve import InputError, SimulatorError
+from gridsieve.control.screened import Screened
+from gridsieve.environments import Grid
+
+ISLANDS = [{"name": name, "controllers": 6, "degree": [3, 4]} for name in ("isle", "other")]
+CRASH = {"at": 30, "until": 40, "do": "crash", "nodes": ["isle/3"]}
+SCENARIO = {"rounds": 260, "network": {"loss": 0.05}, "island": ISLANDS, "event": [CRASH]}
+
+
+def played(actions, scenario=SCENARIO, **options):
+    simulation, seen = gridsieve.start(scenario, **options), []
+    while not simulation.is_over:
+        seen.append(simulation.step(actions(simulation)))
+    return seen, simulation.finish()
+
+
+@pytest.mark.parametrize("agents", [[], ["isle/3"], {"isle/3": "detector"}], ids=str)
+def test_without_actions_it_is_the_virtual_run(agents):
+    _, stepped = played(lambda _: {}, agents=agents)
+    whole = gridsieve.run(SCENARIO, engine="virtual")
+    for table in ("rounds", "plant", "verdicts"):
+        assert stepped.frame(table).equals(whole.frame(table)), table
+    untested = (
+        ["event 1 (hijack of isle/3) never sent a false value"] if agents == ["isle/3"] else []
+    )
+    assert (stepped.verdict.rounds_run, stepped.verdict.inconclusive) == (260, untested)
+
+
+def test_an_agent_sees_what_its_node_sensed_and_heard_and_nothing_while_that_is_down():
+    seen, run = played(lambda _: {}, agents=["isle/3"])
+    assert [round for round, known in enumerate(seen) if not known] == [*range(30, 40)]
+    own, plant = seen[100]["isle/3"], run.frame("plant").set_index(["round", "node"])
+    true, sensed = plant.loc[100, "isle/3"][["voltage", "sensed_voltage"]]
+    assert own.round == 100 and own.voltage == pytest.approx(sensed, abs=4e-6) != true
+    links = {*map(frozenset, run.frame("links").values)}
+    assert {frozenset({"isle/3", name}) for name in own.neighbors} == {
+        link for link in links if "isle/3" in link
+    }
+    for name, heard in own.neighbors.items():
+        sent = plant.sensed_voltage[100 - heard.age, name]
+        assert heard.age >= 1 and heard.voltage == pytest.approx(sent, abs=4e-6)
+
+
+def test_a_lie_is_told_in_its_round_and_is_judged():
+    lie = {"isle/3": {"est_share": 0.3}}
+    _, run = played(lambda simulation: lie if simulation.round >= 220 else {}, agents=["isle/3"])
+    assert run.frame("claims")["round"].min() == 220
+    assert (run.verdict.uncaught, run.verdict.false_isolations) == (0, 0)
+    assert set(run.frame("verdicts").query("verdict == 'hijacked'").subject) == {"isle/3"}
+
+
+@pytest.mark.parametrize(
+    ("key", "table", "column"),
+    [("voltage", "claims", "sensed_voltage"), ("setpoint", "plant", "setpoint")],
+)
+def test_a_liar_can_falsify_its_sample_and_its_command(key, table, column):
+    def last(lie):
+        _, run = played(lambda at: {"isle/3": lie} if at.round == 258 else {}, agents=["isle/3"])
+        return run.frame(table).query("node == 'isle/3'")[column].iloc[-1]
+
+    assert last({key: 0.0015}) - last({key: 0.0005}) == pytest.approx(0.001, abs=1e-5)
+
+
+def test_a_detectors_marks_take_effect_and_a_false_one_is_counted():
+    def accuse(simulation):
+        marks = {simulation.neighbors("isle/1")[0]: "hijacked"}
+        return {"isle/1": marks} if simulation.round == 220 else {}
+
+    seen, run = played(accuse, agents={"isle/1": "detector"})
+    (row,) = run.frame("verdicts").query("verdict == 'hijacked'").itertuples()
+    assert (row.round, row.observer, row.reason) == (220, "isle/1", "its agent says so")
+    assert seen[-1]["isle/1"].neighbors[row.subject].mark == "hijacked"
+    assert run.verdict.false_isolations == 1 and "AgentDetector" in run.verdict.policy
+
+
+def test_it_runs_in_this_process_and_a_failure_keeps_the_folder():
+    pids = set()
+
+    class Fails(Screened):
+        def steer(self, own, message):
+            pids.add(os.getpid())
+            return super().steer(own, message) + 0 / (own.round - 50)
+
+    simulation = gridsieve.start(gridsieve.build(SCENARIO, policy=Fails))
+    with pytest.raises(SimulatorError, match="ZeroDivisionError"):
+        for _ in range(60):
+            simulation.step()
+    assert pids == {os.getpid()} and simulation.finish().verdict.status == "inconclusive"
+
+
+@pytest.mark.parametrize(
+    ("actions", "words"),
+    [
+        ({"isle/2": {}}, "agent"),
+        ({"isle/3": {"shares": 1}}, "did you mean 'share'"),
+        ({"isle/3": {"share": float("nan")}}, "finite"),
+        ({"isle/1": {"other/1": "faulty"}}, "neighbor"),
+    ],
+)
+def test_a_wrong_action_is_refused_and_costs_no_round(actions, words):
+    simulation = gridsieve.start(SCENARIO, agents={"isle/3": "liar", "isle/1": "detector"})
+    with pytest.raises(InputError, match=words):
+        simulation.step(actions)
+    assert simulation.step()["isle/3"].round == 0
+    assert "the run stopped after 1 of 260 rounds" in simulation.finish().verdict.inconclusive
+    with pytest.raises(InputError, match="is over"):
+        simulation.step()
+
+
+SHORT = {"rounds": 45, "island": ISLANDS[:1], "event": [CRASH]}
+
+
+@pytest.mark.parametrize("role", ["liar", "detector"])
+def test_gymnasiums_checker_passes(role):
+    gymnasium.utils.env_checker.check_env(Grid(SHORT, "isle/3", role), skip_render_check=True)
+
+
+@pytest.mark.machine
+@pytest.mark.skipif(sys.version_info >= (3, 15), reason="PettingZoo has no release for this Python")
+def test_so_do_pettingzoos():
+    from pettingzoo.test import parallel_api_test, parallel_seed_test
+
+    from gridsieve.environments.parallel import ParallelGrid
+
+    def made():
+        return ParallelGrid(SHORT, {"isle/3": "liar", "isle/1": "detector"})
+
+    parallel_api_test(made(), num_cycles=60)
+    parallel_seed_test(made, num_cycles=60)
