@@ -223,6 +223,7 @@ def run(
     return result
 
 
+@beside_threads
 def replay(
     live: str | Path | Run,
     out: str | Path | None = None,

@@ -74,7 +74,7 @@ def record(
         exits.enter_context(_fixed(scenario))
         precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
         _check_rig(checked, drive_rig)
-        scenario = _rehearsed(scenario, workers)
+        scenario = rehearsed(scenario, workers)
         exits.enter_context(claim(scenario, out, engine, hosts, sync))
         if engine == "virtual":
             from gridsieve.engine import virtual
@@ -126,12 +126,12 @@ def _fixed(scenario: Scenario) -> AbstractContextManager[object]:
     return plugins.fixed(scenario)
 
 
-def _rehearsed(scenario: Scenario, workers: int | None) -> Scenario:
+def rehearsed(scenario: Scenario, workers: int | None) -> Scenario:
     if not any(event.attack == "stealth" for event in scenario.events):
         return scenario
-    from gridsieve.engine.virtual.rehearsal import rehearsed
+    from gridsieve.engine.virtual import rehearsal
 
-    return rehearsed(scenario, cores=workers)
+    return rehearsal.rehearsed(scenario, cores=workers)
 
 
 def _check_rig(scenario: Scenario, allowed: bool) -> None:

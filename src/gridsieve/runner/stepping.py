@@ -57,7 +57,7 @@ class Simulation(Generic[Result]):
             Place("agents").choose("role", role, ROLES)
         with plugins.fixed(scenario):
             precheck(scenario, scenario.name, plug_ins=True)
-            self._scenario = _with_agents(scenario, roles)
+            self._scenario = _with_agents(recording.rehearsed(scenario, None), roles)
             with recording.claim(self._scenario, out, "virtual", None, sync=True):
                 job = fleet.job_of(self._scenario, out, True, None, None)
         job.foreign, job.copy, job.worlds = False, None, self._world
@@ -98,7 +98,7 @@ class Simulation(Generic[Result]):
             for island in self._islands:
                 for _ in island:
                     pass
-            info = gather(self._out, scenario=self._scenario)
+            info = gather(self._out, scenario=self._scenario, workers=1)
             self._result.append(self._conclude(self._out))
             if info.failures:
                 raise SimulatorError(info.failures[0])
