@@ -365,4 +365,4 @@ def test_where_segments_end_has_no_effect_on_the_tables(tmp_path, monkeypatch):
 
 def short_window(run_window, world, number, watcher, seconds):
     world.window_end = min(world.window_end, world.round + 7)
-    run_window(world, number, watcher, seconds)
+    return run_window(world, number, watcher, seconds)
