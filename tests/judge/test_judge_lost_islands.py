@@ -141,6 +141,17 @@ def test_an_isolation_may_not_be_lost_with_a_hosts_disk(tmp_path, disks, lifted,
     assert all("isolation of i/4 was lost" in line for line in verdict.inconclusive)
 
 
+def test_a_liar_whom_the_real_network_let_nobody_hear_has_tested_nothing(tmp_path):
+    run = calm(tmp_path / "run", event(40, "cut", "i/0"), event(100, "hijack", "i/0", **LIE))
+    assert run.judge().exit_code == 0
+    run.forget(0)
+    for other in range(1, 8):
+        run.measure("silence", 40, None, f"i/{other}", peer="i/0", detail="datagrams")
+        run.measure("silence", 40, None, "i/0", peer=f"i/{other}", detail="datagrams")
+    (reason,) = run.judge().inconclusive
+    assert "event 0 (hijack at round 100) was not simulated" in reason
+
+
 def test_a_promise_that_broke_on_another_island_stays_broken(tmp_path):
     islands = [island("i"), island("weak") | {"policy": "average"}]
     plan = {"rounds": 460, "island": islands, "event": [event(50, "hijack", "weak/0", **LIE)]}

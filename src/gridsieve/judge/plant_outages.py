@@ -4,7 +4,7 @@ Such rounds are a measured fault, which the controllers are not blamed for. But 
 the scenario ran, so they must be few, and must not have taken an event with them.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from itertools import islice
 
 import numpy as np
@@ -112,7 +112,7 @@ def _lost_isolations(setting: Setting, liars: Collection[Liar]) -> Iterator[str]
                 yield f"the isolation of {liar.node} was lost with every disk, after round {round}"
 
 
-def _unsimulated_events(setting: Setting, liars: Iterable[Liar], end: int) -> Iterator[str]:
+def _unsimulated_events(setting: Setting, liars: Collection[Liar], end: int) -> Iterator[str]:
     """A node that is away is cut off anyway, so a ``cut`` or ``link`` needs only one of its own."""
     case, absences = setting.case, _Absences(setting, liars, end)
     hits = {(hit.number, hit.node): hit for hit in case.hits}
@@ -127,9 +127,11 @@ def _unsimulated_events(setting: Setting, liars: Iterable[Liar], end: int) -> It
 class _Absences:
     """When an island's plant and each of its nodes were away, and which orders came too late."""
 
-    def __init__(self, setting: Setting, liars: Iterable[Liar], end: int) -> None:
+    def __init__(self, setting: Setting, liars: Collection[Liar], end: int) -> None:
         timeline, self._end = setting.timeline, end
         self._isolated = {liar.node for liar in liars if liar.isolated_by}
+        self._unheard = {(liar.event, liar.node) for liar in liars if not liar.neighbors}
+        self._silences = [fault for fault in setting.case.faults if fault.kind == "silence"]
         late = (fault for fault in setting.case.faults if fault.kind == LATE_ORDER)
         self._untold = {(fault.start, fault.node) for fault in late}
         self._plantless = _outages(setting, timeline.plantless)
@@ -150,5 +152,10 @@ class _Absences:
             return any(at in outage for outage in self._plantless for at in steps)
         due = range(hit.start, min(hit.until, self._end))
         away = sum(len(range(max(due.start, o.start), min(due.stop, o.stop))) for o in outages)
+        if (hit.number, node) in self._unheard and any(
+            one.peer == node and one.start < due.stop and due.start < one.until
+            for one in self._silences
+        ):
+            return True
         is_open = event.do == "hijack" and node not in self._isolated
         return away > 0 and len(due) - away < (PHYSICS if is_open else 1)
