@@ -18,14 +18,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A mended ammeter on a slow converter is marked `faulty` again](a-hidden-repair-passes-for-a-creep.md)
-- [A host that wakes from a suspend dates an isolation before the lie (open, no test)](a-host-that-had-slept-dates-an-isolation-too-early.md)
 - [A host that rejoined just after a `stop` put off the run's end](a-host-that-rejoined-after-a-stop-put-off-the-end.md)
 - [A live run fed a policy made-up samples, and blamed it](a-live-policy-was-fed-made-up-samples.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
 - [A load that dips and returns overloads a stiff converter](a-load-that-dips-and-returns-overloads-a-stiff-converter.md)
 - [A sound Parquet profile of over 16 million rows was refused](a-long-parquet-profile-was-refused.md)
-- [A host that loses its address for a moment ends the whole run (open)](a-lost-address-ends-the-whole-run.md)
 - [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
 - [A majority of liars overloads an honest converter by messages alone](a-majoritys-messages-overload-a-converter.md)
 - [A meter's bias in short bursts is never marked](a-meters-bias-in-bursts-is-never-marked.md)
@@ -102,7 +100,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [A host that wakes from a suspend dates an isolation before the lie](a-host-that-had-slept-dates-an-isolation-too-early.md)
 - [A detector with a long warm-up seemed to catch `stealth`](a-long-warm-up-seemed-to-catch-stealth.md)
+- [A host that loses its address for a moment ends the whole run](a-lost-address-ends-the-whole-run.md)
 - [With dynamics, `export` and `screen` repeat a controller's test without its line currents](a-repeated-sensor-test-lacks-the-line-currents.md)
 - [A user's plant that keeps ringing passes for one with a pulsing load](a-ringing-plant-passes-for-a-pulsing-load.md)
 - [A slow disk excuses a wrong held setpoint for good](a-slow-disk-excused-a-hold-for-good.md)

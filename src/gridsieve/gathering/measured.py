@@ -22,6 +22,7 @@ from gridsieve.records.observations import (
     FullSocket,
     NoRig,
     Restarting,
+    Undelivered,
     Unfinished,
 )
 from gridsieve.records.segment import Start
@@ -126,6 +127,7 @@ class _Cell:
             found.full_sockets.extend(one for one in host.seen[FullSocket] if one.node in homes)
             found.hangs.extend(one for one in host.hangs() if one.node in homes)
         found.faults.extend([*self._silences(), *self._black_holes(), *self._deliveries.faults()])
+        found.faults.extend(self._local_losses())
         for island in self._islands:
             self._add_missing_plant(island, found)
         found.faults.extend(self._signals.faults())
@@ -147,6 +149,17 @@ class _Cell:
             if losses - known.widened(TIMELY_ROUNDS, TIMELY_ROUNDS):
                 spans = Spans([(hole.start, hole.until)]) - known
                 yield from as_faults(spans, self._rounds, node, "silence", DATAGRAMS, peer)
+
+    def _local_losses(self) -> Iterator[Fault]:
+        """The end of a host's rounds leaves the last datagrams unjudged, and so ends no silence."""
+        told: dict[tuple[str, str], list[Span]] = defaultdict(list)
+        for one in (one for host in self._hosts for one in host.seen[Undelivered]):
+            if one.node in self._homes:
+                told[one.node, one.sender].append(one.span)
+        for (node, peer), own in sorted(told.items()):
+            if (until := max(until for _, until in own)) >= self._rounds - TIMELY_ROUNDS:
+                own.append((until, self._rounds))
+            yield from as_faults(Spans(own), self._rounds, node, "silence", DATAGRAMS, peer)
 
     def _add_missing_plant(self, island: Island, found: Measured) -> None:
         plant, late = self._homes[island.name], list[tuple[int, str]]()

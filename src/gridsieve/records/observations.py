@@ -104,6 +104,13 @@ class FullSocket(Lasting, frozen=True):
     node: str
 
 
+class Undelivered(Lasting, frozen=True):
+    """Too many of the datagrams that a neighbor on its own host sent did not come in time."""
+
+    node: str
+    sender: str
+
+
 # A plant process sees these. In strict time, a fork server sees the first two.
 
 
@@ -305,6 +312,7 @@ Observation = (
     | Rekeyed
     | SlowSync
     | FullSocket
+    | Undelivered
     | NoRig
     | Afresh
     | Overrun

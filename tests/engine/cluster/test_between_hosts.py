@@ -561,14 +561,14 @@ def test_a_launcher_does_not_grow_with_the_failures_of_another_host(three, part)
     wait_for(lambda: all(max(pools(one).values()) <= CONNECTIONS + 5 for one in launchers), 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its neighbors talk through it")
 def test_a_host_that_loses_its_address_does_not_end_the_others_run(part, write, mishaps):
-    """Nothing else ends this run, and the address stays away, so a datagram is sure to fail."""
     write(OPEN_ENDED)
     hosts = [part(index, 3, env=mishaps.env() if index == 1 else None) for index in range(3)]
     hosts[0].reach(20)
     mishaps.no_address.touch()
-    wait_for(lambda: hosts[1].process.poll() is not None)
-    assert "error: cannot send to" not in hosts[1].text
+    hosts[1].says("cannot send to")
+    hosts[0].wait(60)
     operator.stop(hosts[0].out)
-    hosts[0].ends_soundly()
+    for host in hosts:
+        host.ends(0)
+    assert hosts[0].faults("silence", node="isle-1/0", until=None)

@@ -47,6 +47,7 @@ class Mishaps:
         self.cut, self.lossy, self.slow_way, self.slow_disk, self.bad_disk = self._flags.values()
         self.firewall = self._flags["FIREWALL"] = folder / "FIREWALL"
         self.one_port = self._flags["ONE_PORT"] = folder / "ONE_PORT"
+        self.within_a_host = self._flags["WITHIN_A_HOST"] = folder / "WITHIN_A_HOST"
         self.no_address = self._flags["NO_ADDRESS"] = folder / "NO_ADDRESS"
 
     def env(self) -> dict:

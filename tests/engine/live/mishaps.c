@@ -4,6 +4,7 @@
  *   LOSSY      two in five of those are lost
  *   SLOW_WAY   each takes one of the milliseconds that the file lists, in turn
  *   ONE_PORT   those two happen only at the port that the file holds
+ *   WITHIN_A_HOST  all of those hit the datagrams to its own address too
  *   NO_ADDRESS no datagram can be sent at all
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
  *   BAD_DISK   a sync of a log fails
@@ -40,7 +41,7 @@ static int is_far(int descriptor, const struct sockaddr_in *far) {
     socklen_t size = sizeof near;
     if (on("ONE_PORT") && !is_at("ONE_PORT", descriptor)) return 0;
     getsockname(descriptor, (struct sockaddr *)&near, &size);
-    return near.sin_addr.s_addr != far->sin_addr.s_addr;
+    return on("WITHIN_A_HOST") || near.sin_addr.s_addr != far->sin_addr.s_addr;
 }
 
 static int lost(int descriptor, const struct sockaddr_in *far) {

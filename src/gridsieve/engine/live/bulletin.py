@@ -24,6 +24,7 @@ _KINDS: Final[dict[type[Observation], tuple[str, int]]] = {
     seen.SlowSync: ("slow_sync", 0),
     seen.NoRig: ("no_plant", 0),
     seen.MonitorGap: ("frozen", TIMELY_ROUNDS + 1),
+    seen.Undelivered: ("silence", 0),
     seen.MissedBeats: ("silence", TIMELY_ROUNDS + 1),
 }
 OBSERVED_KINDS: Final = [*(kind for kind, _ in _KINDS.values()), "restart"]

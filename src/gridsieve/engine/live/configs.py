@@ -16,6 +16,7 @@ from gridsieve.engine.live.layout import (
     PlantProcess,
     rejoining_delays,
 )
+from gridsieve.engine.live.local_losses import LocalLosses
 from gridsieve.engine.live.orders import Amendment, Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
@@ -100,6 +101,17 @@ class Configs:
             yield f"the plant of {names}", self._plant(plant, spool)
         yield "the monitor", self._monitor()
 
+    def local_losses(self) -> LocalLosses:
+        names, far_ends = [], {}
+        for one in self._controllers:
+            kits, island = self._kits[one.island], self._layout.controllers[one.island]
+            names.append(kits[one.place].name)
+            for slot, other in enumerate(kits[one.place].neighbors):
+                if island[other].host == one.host:
+                    far_slot = kits[other].neighbors.index(one.place)
+                    far_ends[one.worker, slot] = island[other].worker, far_slot
+        return LocalLosses(names, far_ends)
+
     def order(self, number: int, amendments: list[Amendment]) -> Order:
         """The work grows with the injected event alone, as its round is already fixed."""
         order = Order(number, {}, {})
@@ -158,6 +170,7 @@ class Configs:
             ],
             areas=spool.add_node(one.worker, one.island, one.place),
             tape=spool.add_tape(one.worker, one.island, one.place),
+            receipts=spool.add_receipts(one.worker),
         )
 
     def _plant(self, plant: PlantProcess, spool: Spool) -> PlantConfig:

@@ -33,7 +33,7 @@ def check(
     """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
     largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
-    if largest != resource.RLIM_INFINITY and largest < 5 * workers * RING_BYTES:
+    if largest != resource.RLIM_INFINITY and largest < 6 * workers * RING_BYTES:
         raise InputError(
             "a live run passes its records through a very large sparse file in memory, and files "
             f"are limited to {_size(largest)}. Give `ulimit -f unlimited`, or use --engine virtual"

@@ -177,6 +177,8 @@ class Supervision:
         _, group, recorder = running
         self._unshared += self._logged(recorder, self._bulletin.due(rounds, group.clock.first))
         self._unshared += self._logged(recorder, self._bulletin.marks(recorder.take(group)))
+        recorder.add(*(losses := group.local_losses.add(group.spool.take_receipts())))
+        self._unshared += self._logged(recorder, self._bulletin.faults([*losses]))
 
     def _logged(self, recorder: Recorder, news: Iterable[Retold]) -> list[Retold]:
         news = list(news)

@@ -16,7 +16,9 @@ from gridsieve._native import memory
 from gridsieve.control.message import MOST_NEIGHBORS
 from gridsieve.control.wire.frame import WORD_BYTES, Frame
 from gridsieve.control.wire.packet import sender_in
+from gridsieve.engine.node.receipts import Receipts
 from gridsieve.records import tape
+from gridsieve.records.raw import CLOCK_SKEW_ROUNDS
 
 # A stamp is a double: 2^52, plus the round, the place and the receiver's slot in these bits.
 STAMP_BYTES: Final = 8
@@ -66,6 +68,7 @@ class NodeTape:
 
     def __init__(self, far_ends: list[int], ring: tuple[Any, Any] | None = None) -> None:
         self._ring, self._count = ring or _nowhere()
+        self.receipts: Receipts | None = None  # if it has neighbors on its own host
         self._sign = -1.0 if ring is None else 1.0
         self._far_ends = vec[i64](far_ends)
         self._places = vec[i64]([0] * len(far_ends))  # of the next to be sent in this round
@@ -107,8 +110,12 @@ class NodeTape:
             self.add(tape.operation(tape.OLD_SAMPLE, sample))
         self._following, self._sample, self._stride, self._polls = round + 1, sample, stride, _POLL
 
-    def hear(self, frame: Frame) -> None:
-        """Take the stamp off a datagram that is about to be handed over."""
+    def hear(self, frame: Frame) -> bool:
+        """Take the stamp off a datagram, and say whether to hand that over.
+
+        One from the future is dropped. This host has been suspended, and no heartbeat has set its
+        clock yet, so a verdict would be dated before its lie.
+        """
         size = frame.size()
         if size < STAMP_BYTES:
             stamp = 0.0
@@ -121,9 +128,15 @@ class NodeTape:
         slot = name & _SLOT_MASK
         if slot >= len(self._last):
             self.add(tape.operation(tape.STRAY, sender_in(frame)))
-            return
+            return True
+        sent = name >> _SLOT_BITS >> _PLACE_BITS
+        if sent >= self._following + CLOCK_SKEW_ROUNDS:
+            return False
+        if self.receipts is not None:
+            self.receipts.hear(slot, sent)
         frame.words[0] = float(size - STAMP_BYTES)
         self._name(slot, name >> _SLOT_BITS)
+        return True
 
     def _name(self, slot: i64, sent: i64) -> None:
         """``sent`` is the round and the place."""
@@ -149,6 +162,7 @@ class NodeTape:
             longer.write(datagram)
             write_f64_le(longer, self._next_stamp(slot))
             stamped.append((slot, longer.getvalue()))
+        sent_to: i64 = 0
         for at, frame in enumerate(frames):
             size = frame.size()
             if size:
@@ -157,7 +171,11 @@ class NodeTape:
             if tampered:
                 self._make_room()
                 self._put(_SENT | i64(at) << 8 | places[at] << 16, 4)
+            if places[at]:
+                sent_to |= i64(1) << at
             places[at] = 0
+        if self.receipts is not None:
+            self.receipts.note(self._following - 1, sent_to)
         self.flush()
         self._polls = _POLL + _AT_THE_END
         return stamped

@@ -270,8 +270,8 @@ class ControllerLoop:
         frame = self._oversized
         for datagram in inbox:
             frame.load(datagram)
-            self.tape.hear(frame)
-            node.receive(frame)
+            if self.tape.hear(frame):
+                node.receive(frame)
 
     def _hand_over_in_place(self, node: Node, round: i64) -> None:
         """What is read after the round is over waits, or a verdict could predate its lie."""
@@ -285,8 +285,8 @@ class ControllerLoop:
                 break
             for at in range(count):
                 frame = self._landed(at)
-                self.tape.hear(frame)
-                node.receive(frame)
+                if self.tape.hear(frame):
+                    node.receive(frame)
             if count < len(frames):
                 break
 

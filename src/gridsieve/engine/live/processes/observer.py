@@ -17,7 +17,7 @@ RETELL_ROUNDS: Final = TIMELY_ROUNDS
 
 @final
 class Observer:
-    """``address`` is this host's own."""
+    """``address`` is this host's own, if the run has no other."""
 
     def __init__(self, write: Callable[[bytes], object], address: str) -> None:
         self._write = write
@@ -28,7 +28,7 @@ class Observer:
         self._write(msgspec.json.encode(observation) + b"\n")
 
     def unsent(self, round: int, error: OSError) -> None:
-        """The way to another host may fail, and heartbeats measure that. Within one, it may not."""
+        """That is measured as a loss, since a host may lose its address. Loopback may not fail."""
         text = f"cannot send to {error.filename}: {error.strerror}"
         if error.filename == self._address:
             raise SimulatorError(text)

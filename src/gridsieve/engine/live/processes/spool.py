@@ -31,6 +31,7 @@ _PAGE: Final = mmap.ALLOCATIONGRANULARITY
 _CELLS: Final = _PAGE // 8
 RING_BYTES: Final = 1 << 28  # of address space, not of memory: hours of a controller's rows
 _PLANT_TAPE_BYTES: Final = RING_BYTES // 32  # it fills more slowly than the ring of its rows
+_RECEIPTS_BYTES: Final = RING_BYTES // 2  # likewise
 _FREE_BYTES: Final = 1 << 15  # at once, as it interrupts the core of the process that maps them
 _KEPT_BYTES: Final = 1 << 16  # a large island's rows in one segment
 _LAP: Final = memory.LAP
@@ -111,6 +112,7 @@ class Spool:
         self._rows: list[_Source] = []
         self._notes: list[_Source] = []
         self._tapes: list[_Source] = []
+        self._receipts: list[_Source] = []
         self._observations: list[_Source] = []
         self.observers = [self._add(self._observations, w, 0, 0, 0) for w in range(writers)]
 
@@ -125,6 +127,13 @@ class Spool:
     def add_tape(self, writer: int, island: int, place: int) -> Area:
         room = _PLANT_TAPE_BYTES if place == PLANT else RING_BYTES
         return self._add(self._tapes, writer, island, place, 0, room)
+
+    def add_receipts(self, writer: int) -> Area:
+        return self._add(self._receipts, writer, 0, 0, 0, _RECEIPTS_BYTES)
+
+    def take_receipts(self) -> list[tuple[int, bytes]]:
+        """By writer."""
+        return [(source.area.writer, data) for source, data in self._take(self._receipts)]
 
     def take_rows(self) -> list[Rows]:
         """Take the notes after these, so that no row comes without its round's notes."""

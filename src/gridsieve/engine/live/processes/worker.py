@@ -68,7 +68,7 @@ class Shared(NamedTuple):
     warm_up: bool  # a host that rejoins has none
     observers: list[Area]  # by worker, and then by fork server
     folder: Path
-    address: str
+    address: str  # of a run's only host
 
     def descriptors(self) -> list[int]:
         return [self.clock, self.pages, self.spool, self.orders, self.warm_up_gate, self.start_gate]

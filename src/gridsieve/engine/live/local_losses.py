@@ -1,0 +1,79 @@
+"""Find when a firewall or a network emulator lost or delayed datagrams within this host.
+
+A datagram counts only on the word of both ends, which their ``Receipts`` give.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridsieve.control.message import MOST_NEIGHBORS
+from gridsieve.engine.node.receipts import DUE_ROUNDS
+from gridsieve.records.observations import Undelivered
+from gridsieve.runfolder.blackholes import LOSS_WINDOW, MOST_LOST
+from gridsieve.system.rounds import TIMELY_ROUNDS
+
+# Over so many losses in so many rounds are a silence. The scenario's own loss breaks up a row.
+_TOO_MANY = (TIMELY_ROUNDS, 2 * TIMELY_ROUNDS), (MOST_LOST, LOSS_WINDOW)
+_RECEIPT = np.dtype([("round", np.int64), ("sent_to", np.int64), ("missing", np.int64)])
+
+
+class LocalLosses:
+    """``far_ends`` has, by worker and slot, a neighbor's worker and the slot of the link there."""
+
+    def __init__(self, names: list[str], far_ends: dict[tuple[int, int], tuple[int, int]]) -> None:
+        self._names = names
+        self._far_ends = np.zeros((len(names), MOST_NEIGHBORS, 2), np.int32)
+        for near, far in far_ends.items():
+            self._far_ends[near] = far
+        self._slots = np.arange(1 + max((slot for _, slot in far_ends), default=0))
+        self._keys = self._sent_to = np.zeros(0, np.int64)  # of the latest receipts
+        self._lost: dict[tuple[int, int], deque[int]] = defaultdict(
+            lambda: deque(maxlen=MOST_LOST + 1)
+        )
+
+    def add(self, taken: list[tuple[int, bytes]]) -> list[Undelivered]:
+        """Take the new receipts, by worker. What goes on is told again with each of these."""
+        if not taken:
+            return []
+        spans: dict[tuple[int, int], list[tuple[int, int]]] = defaultdict(list)
+        for receiver, sender, round in self._find(taken):
+            lost, own = self._lost[receiver, sender], spans[receiver, sender]
+            lost.append(round)
+            for most, rounds in _TOO_MANY:
+                if len(lost) > most and round - (first := lost[-1 - most]) < rounds:
+                    if own and first <= own[-1][1]:
+                        first = min(first, own.pop()[0])
+                    own.append((first, round + 1))
+        names = self._names
+        return [
+            Undelivered(*s, names[to], names[by]) for (to, by), own in spans.items() for s in own
+        ]
+
+    def _find(self, taken: list[tuple[int, bytes]]) -> Iterator[list[int]]:
+        """A datagram has surely left once its sender has run the next round."""
+        receipts = np.frombuffer(b"".join(data for _, data in taken), _RECEIPT)
+        counts = [len(data) // _RECEIPT.itemsize for _, data in taken]
+        workers = np.repeat(np.array([worker for worker, _ in taken], np.int64), counts)
+        recent = (self._keys & 0xFFFFFFFF) >= receipts["round"].min() - DUE_ROUNDS
+        keys = np.concatenate([self._keys[recent], workers << 32 | receipts["round"]])
+        sent_to = np.concatenate([self._sent_to[recent], receipts["sent_to"]])
+        order = keys.argsort(kind="stable")
+        self._keys, self._sent_to = keys[order], sent_to[order]
+
+        rows = np.flatnonzero(receipts["missing"])
+        at, slots = np.nonzero(receipts["missing"][rows, None] >> self._slots & 1)
+        receivers, rounds = workers[rows[at]], receipts["round"][rows[at]] - DUE_ROUNDS
+        senders, far_slots = self._far_ends[receivers, slots].astype(np.int64).T
+        has_left = self._sent(senders << 32 | rounds) >> far_slots & 1 == 1
+        yield from np.column_stack([receivers, senders, rounds])[has_left].tolist()
+
+    def _sent(self, keys: NDArray[Any]) -> NDArray[Any]:
+        """The slots of each of these receipts, if it is here and the next round's is too."""
+        known = np.append(self._keys, [-1, -1])
+        at = self._keys.searchsorted(keys)
+        is_known = (known[at] == keys) & (known[at + 1] == keys + 1)
+        return np.where(is_known, np.append(self._sent_to, 0)[at], 0)
