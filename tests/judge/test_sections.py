@@ -135,6 +135,7 @@ def test_a_dead_bus_must_not_be_too_high(tmp_path):
     run = sail(tmp_path, HUT)
     run.set("buses", "bus == 'i/hut' and 300 <= round < 330", voltage=1.2)
     fails(run, "safe", "rounds with the voltage outside")
+    assert run.judge().unsafe_incidents == {"held": 1}
 
 
 def test_a_section_whose_battery_runs_empty_is_unsafe_and_not_dead(tmp_path):

@@ -20,6 +20,8 @@ def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array
     """For each new cell that is ``out``: the first cause that applies, as an index, or -1."""
     step = _step(chunk)[:, None]
     found = np.where(step, CAUSES.index("step"), np.full(out.shape[1], -1))
+    dead = chunk.sections.dead[:, : out.shape[1]]  # only its own generation can drive it out
+    found = np.where(dead, CAUSES.index("held"), found)
     for flow in flows(chunk, np.flatnonzero(out.any(axis=1)) + chunk.new.start):
         rows = flow.rows
         is_short, held, unseen = (_of_shares if what == "share" else _of_voltages)(chunk, flow)
