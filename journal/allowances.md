@@ -17,7 +17,7 @@ The others are deadlines and assumptions of the promises as stated, and any dead
 
 | the two worlds | the verdict |
 |---|---|
-| Estimates are 0.0049999 or 0.0050001 apart. | Inconclusive. It was `held` or `broken` for both, by where they lay between two steps. |
+| Estimates are 0.0049999 or 0.0050001 apart. | By the rounded records, with a note. I first made it inconclusive. That hit 1 of 600 fuzzed runs, but a fleet or a study has many islands, and whole studies failed for it. |
 | In a folder of 0.3.0, the network lost a brief lie between two hosts, or the controller ignored it. | Inconclusive. It was `broken` for both. |
 | A policy's slow code filled its own socket as a brief lie came, or its process stalled. | Inconclusive, if that node's code ever overran a round. It was `held` for both. |
 | A policy hung just before its node was killed, or did not. | `held`, with a note. Status 3 would take the verdict from every run of a user's policy in which a host fails. |

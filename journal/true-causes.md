@@ -15,6 +15,8 @@ The rules ask whether equal shares at nominal voltage would do, and only if that
 
 The best case looks one way at a time. It misses a grid that must be too high at one bus to be high enough at another, and it knows no dynamics. Both errors blame the controllers, as before.
 
+At first the slack for `line_error` was a part of the whole sag, although only the lines' drop is uncertain. That called a best case of 0.96 unsafe. An expected failure of the controller's, which began to pass, showed it.
+
 ## Figures
 
 `python experiments/true_causes.py 91000000 2500` ran 2,500 new seeds of the fuzzer, of which 193 were unsafe.

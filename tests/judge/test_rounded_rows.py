@@ -116,18 +116,17 @@ def test_estimates_just_inside_and_just_outside_a_limit_leave_the_same_rows(tmp_
     assert one.read("rounds").equals(other.read("rounds"))
 
 
+@pytest.mark.parametrize(
+    ("lowest", "by", "due"), [(10.0, 0.0049999, "held"), (9.6, 0.0050001, "broken")]
+)
+def test_exact_records_give_them_their_own_verdicts(tmp_path, exact_records, lowest, by, due):
+    assert apart(tmp_path / "run", lowest, by).judge().promises["agreement"] == due
+
+
 @pytest.mark.parametrize("lowest", [10.0, 9.6])
 @pytest.mark.parametrize(
-    ("by", "due"),
-    [
-        (0.00499, "held"),
-        (0.0049999, "inconclusive"),
-        (0.0050001, "inconclusive"),
-        (0.00501, "broken"),
-    ],
+    ("by", "is_named"), [(0.00499, False), (0.0049999, True), (0.0050001, True), (0.00501, False)]
 )
-def test_so_neither_gets_a_verdict(tmp_path, lowest, by, due):
-    verdict = apart(tmp_path / "run", lowest, by).judge()
-    assert verdict.promises["agreement"] == due
-    assert ("rounding" in " ".join(verdict.notes)) == (due == "inconclusive")
-    assert (verdict.promises["range"], verdict.inconclusive) == ("broken", [])  # so it is a note
+def test_else_the_verdict_says_that_the_rounding_decides(tmp_path, lowest, by, is_named):
+    notes = apart(tmp_path / "run", lowest, by).judge().notes
+    assert any("rounding decides" in note for note in notes) == is_named

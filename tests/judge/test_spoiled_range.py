@@ -4,7 +4,7 @@ import math
 
 import pytest
 from judge_rigs import calm, event, island
-from judge_spoiling import excuses, fails, holds, inconclusive, rows
+from judge_spoiling import excuses, fails, holds, rows
 from judge_streaming import streamed
 
 from gridsieve.judge.island import judge_island
@@ -16,12 +16,9 @@ from gridsieve.tools.archive import Archive
 def test_the_bound_is_the_windows_extreme_and_the_tolerance(run, what, side):
     sensed = run.read("plant").query("node.str.startswith('isle') and 100 <= round <= 300")
     edge = side * (side * sensed[f"sensed_{what}"]).max()
-    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000096})
+    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000099})
     holds(run)
-    for by in (0.000099, 0.000101):
-        run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * by})
-        inconclusive(run, "the records' rounding")
-    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000104})
+    run.set("rounds", rows("isle/5", 300), **{f"est_{what}": edge + side * 0.000101})
     found = fails(run, "range", f"{what} estimate outside the range")
     assert (found.island, found.node, found.round) == ("isle", "isle/5", 300)
 

@@ -76,8 +76,9 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
             own = _Sources(*(values[part] for values in sources))
             voltage[part] = _solve(lines, loads_kw[:, part], own, own_limit, grid.smallest_kw)
     voltage = voltage[windows.latest(is_new)]
-    unsure = settings.sensors.line_error * np.abs(voltage - own_limit)
-    fails = (way * (voltage - other_limit) < unsure) & buses & grid.is_bus
+    voltage[~(buses & grid.is_bus)] = np.nan
+    drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
+    fails = way * (voltage - other_limit) < settings.sensors.line_error * drop[:, None]
     holding = way * (voltage[:, : free.shape[1]] - sources.setpoint) > -2 * _STIFF
     return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
 

@@ -6,8 +6,9 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.custom_loads import CustomLoads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import CALM, NEVER, TIMELY
-from gridsieve.judge.verdict import Liar
+from gridsieve.judge.verdict import Liar, PromiseFinding
 from gridsieve.records.info import RunInfo
+from gridsieve.records.rounding import STEP
 from gridsieve.scenario import policies
 from gridsieve.scenario.model import Scenario
 
@@ -21,6 +22,10 @@ _RIG_LOADS = (
 )
 _DROPPED = (
     "the full socket of {} may have dropped the lie of {}, and its own slow code may have filled it"
+)
+_ROUNDED = (
+    "On {margin.island}, {promise} came so near its limit that the records' rounding decides it: "
+    "{margin.clause}, in round {margin.round}."
 )
 _HANG = (
     "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
@@ -42,8 +47,14 @@ class BlindSpots:
             sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
             self._imbalance = np.fmax(self._imbalance, sure[chunk.new].max(axis=0))
 
-    def notes(self, *, grid_failed: bool) -> list[str]:
+    def notes(self, findings: dict[str, PromiseFinding]) -> list[str]:
+        grid_failed = any(findings[promise].violations for promise in ("agreement", "safe"))
         notes = self._imbalances() if grid_failed else []
+        notes += [
+            _ROUNDED.format(promise=promise, margin=margin)
+            for promise in ("range", "agreement")
+            if (margin := findings[promise].margin) and abs(margin.worst - margin.limit) <= STEP
+        ]
         if self._stirred:
             notes.append(_RIG_LOADS.format(self._stirred, self._setting.case.island.name))
         return notes + self._hangs()

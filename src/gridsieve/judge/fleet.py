@@ -40,7 +40,6 @@ from gridsieve.judge.words import fraction
 from gridsieve.legacy.folders import is_format_1, unrecorded
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo
-from gridsieve.records.rounding import STEP
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario import Scenario, classes, read_resolved
@@ -61,10 +60,6 @@ _DOUBTS = {
     UNTOLD_LOAD: "a load that its plant has, and does not return as `own_load_a` or the like,",
     LOST_LIE: "a lie that the network lost, which a folder of this age does not record,",
 }
-_BLURRED = (
-    "on {margin.island}, {promise} came nearer to its limit than the records' rounding can tell: "
-    "{margin.clause}, in round {margin.round}"
-)
 _RIG = (
     "The plant was a rig, so this run is judged on sensed values: what its sensors read stands"
     " for the truth."
@@ -173,7 +168,6 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     if (skipped := turnout.skipped_fraction) > _MOST_SKIPPED:
         problems.append(f"{skipped:.1%} of the controllers' rounds are missing, over 5%")
     doubts: list[str] = []
-    blurred = [line for outcome in outcomes for line in _blur(outcome)]
     for outcome, own in zip(
         outcomes, hosts.by_island(run, [one.verdict.name for one in outcomes]).values(), strict=True
     ):
@@ -190,8 +184,6 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     notes = [*fleet.notes, _RIG] if scenario.rig else [*fleet.notes]
     for spec in dict.fromkeys(island.plant for island in scenario.islands if island.plant):
         notes.append(_CUSTOM_PLANT.format(Path(classes.by_name(spec)).name))
-    # The records are whole, so such a doubt is a reason only if the verdict hangs on it.
-    (notes if "broken" in promises.values() else doubts).extend(blurred[:_NAMES])
     notes += [note for outcome in outcomes for note in outcome.notes][:_NAMES]
     if stopped and outcomes:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
@@ -350,20 +342,6 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         outcome.verdict.promises[promise] = finding.status
     outcome.verdict.status = worst(outcome.verdict.promises.values())
     return doubts
-
-
-def _blur(outcome: IslandOutcome) -> list[str]:
-    """Leave open what only a difference of rounded values puts on one side of its limit."""
-    lines = []
-    for promise in ("range", "agreement"):
-        finding = outcome.findings[promise]
-        near = [one for one in finding.margins if one.worst >= one.limit - STEP]
-        if not near or any(one.worst > one.limit + STEP for one in near):
-            continue
-        if {one.clause for one in finding.violations} <= {one.clause for one in near}:
-            finding.violations, finding.status = [], "inconclusive"
-            lines.append(_BLURRED.format(promise=promise, margin=near[0]))
-    return lines
 
 
 def _doubt(failure: Violation, run: RunInfo, *, is_proven: bool) -> str:
