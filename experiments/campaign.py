@@ -7,8 +7,8 @@
 
 With --controller, that interpreter's gridsieve runs the scenarios. This one draws and judges them.
 `pair` does that for the controllers of two commits, in both draws, and builds each in the folder.
-A file is added to, and the seeds that it has are passed over. So give --hardware and --channels
-files of their own.
+A file is added to, and the seeds that it has are passed over. So give --hardware, --channels and
+--splits files of their own.
 """
 
 import argparse
@@ -27,6 +27,7 @@ import gridsieve
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
 from gridsieve.tools.fuzz.hardware import add_hardware
+from gridsieve.tools.fuzz.splits import add_splits
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, trial_of
 
 DEFAULTS = """
@@ -102,6 +103,8 @@ def attempt_with(python, scenario):
 
 def row_of(setting, seed):
     scenario = (generate_wide if setting.wide else generate)(seed, setting.policy, setting.channels)
+    if setting.splits:
+        scenario = add_splits(scenario)
     if setting.hardware:
         scenario = add_hardware(scenario)
     trial = attempt_with(setting.controller, scenario) if setting.controller else attempt(scenario)
@@ -193,6 +196,7 @@ if __name__ == "__main__":
         command.add_argument("--workers", type=int)
         command.add_argument("--hardware", action="store_true")
         command.add_argument("--channels", action="store_true")
+        command.add_argument("--splits", action="store_true")
     setting = parser.parse_args()
     if setting.command == "pair":
         pair(setting)

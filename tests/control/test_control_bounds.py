@@ -32,7 +32,7 @@ def bounds_through(site, rounds, values_at):
         board.refresh(round)
         message.round, message.voltage, message.share = round, values[0], values[0]
         message.last_share, message.aim_share = -params.LARGEST, params.LARGEST
-        bounds.fill(board, message, alone=False)
+        bounds.fill(board, message, message.voltage, alone=False)
         yield message
 
 
@@ -170,7 +170,7 @@ def test_a_jump_of_the_share_that_comes_five_rounds_apart_parts_no_reports(site)
         for round in range(50):
             message.round, message.share = round, 0.4 + 0.2 * (round % 2)
             message.last_share = message.est_share
-            bounds.fill(board, message, alone=False)
+            bounds.fill(board, message, message.voltage, alone=False)
             message.est_share = 0.5 + 0.01 * (round >= jumps_at)
             yield bounds.in_range(message)[1]
 

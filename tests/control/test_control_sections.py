@@ -3,6 +3,7 @@
 import pytest
 from control_rig import NAMES, Rig
 
+from gridsieve.control.modes import FALL_BACK
 from gridsieve.control.readings.reading import sign_reading
 from gridsieve.scenario.model import Event
 
@@ -85,6 +86,24 @@ def test_each_section_holds_its_voltage_and_reclosing_makes_one_grid(links_too, 
     assert not marks(rig)
 
 
+def test_members_that_are_linked_only_through_the_other_section_still_share_equally():
+    """Each of the pairs ab and cd is at one share within itself."""
+    buses = [{"name": name, "rating_kw": 50, "load_kw": 40 * (name in "ab")} for name in "abcdefg"]
+    rig = Rig(7, "ab be ef fc cd fg", isle={"buses": buses})
+    rig.plant.setpoints[2] = rig.plant.setpoints[3] = 0.96
+    rig.plant.apply(0, Event(at=0, do="line", lines=[("isle/d", "isle/e")]))
+    assert_settled(rig.run(100), "abcd")
+
+
+def test_a_meter_that_its_only_line_leaves_dark_does_not_blame_itself():
+    buses = [{"name": name, "rating_kw": 50} for name in "abc"] + [{"name": "hut", "load_kw": 9}]
+    lines = [{"from": a, "to": b, "ohm": 0.04} for a, b in ["ab", "bc", ("c", "hut")]]
+    rig = Rig(4, isle={"buses": buses, "lines": lines, "meters": [{"name": "d", "bus": "hut"}]})
+    rig.plant.apply(0, Event(at=70, until=200, do="line", lines=[("isle/c", "isle/hut")]))
+    assert rig.run(190)["d"].status == "dark"
+    assert rig.run(100)["d"].status == "ok" and not marks(rig)
+
+
 def test_a_tie_may_be_open_from_the_start_and_a_restarted_node_learns_that_again():
     rig = open_tie(ship()).run(150)
     rig.start("d")
@@ -136,6 +155,18 @@ def test_a_current_in_a_line_that_reads_open_shows_the_fault_with_no_other_nodes
     rig = ship({"at": 70, "do": "sensor", "sensor": "contact", "fault": "dead", "nodes": "d"})
     rig.settle().cut(" ".join(name + "d" for name in "abcef"))
     assert rig.run(16)["d"].status == "sensor_fault"
+
+
+def test_a_node_whose_disk_is_full_is_dark_too():
+    rig = open_tie(ship({"at": 60, "do": "trip", "nodes": STBD}).settle())
+    rig["d"].disk.full, rig["d"].controller.own.setpoint = True, 1.0
+    assert rig.run(150)["d"].controller.mode is FALL_BACK and rig["d"].status == "dark"
+
+
+def test_after_a_short_blackout_no_node_steers_by_what_it_read_in_the_dark():
+    rig = open_tie(ship({"at": 200, "until": 240, "do": "trip", "nodes": STBD}).run(200), 40)
+    rig.run(40)
+    assert max(max(rig.plant.share) - min(rig.plant.share) for _ in rig.each(100)) < 0.25
 
 
 @pytest.mark.parametrize("dynamics", [False, True])

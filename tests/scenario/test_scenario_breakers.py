@@ -62,6 +62,14 @@ def test_a_node_has_only_so_many_contacts_and_each_breaker_gets_a_watcher_first(
     assert max(counts) == limits.CONTACTS_PER_NODE
 
 
+def test_a_busbar_may_have_any_number_of_lines_unless_a_meter_must_sense_them():
+    feeders = "".join(map(chr, range(0x100, 0x150)))
+    wires = " ".join(f"{name}P" for name in feeders)
+    assert {len(one.watchers) for one in breakers(island(wires, feeders), 1)} == {4}
+    with pytest.raises(InputError, match="lines at bus 'P'"):
+        island(wires, feeders, meters="P")
+
+
 def test_sections_go_by_point_and_a_meter_is_in_that_of_its_bus():
     isle = island("aP PQ Qb QR", "ab", meters="R")
     assert isle.points == ["i/a", "i/b", "i/mR", "i/P", "i/Q", "i/R"]

@@ -99,6 +99,9 @@ def draw(seed: int) -> Draw:
         found.options += ["--disk-budget", 0.01]
     if random := has("injected", 0.6):
         found.acts += [(random.randrange(30, 350), one) for one in random.sample(INJECTED, 4)]
+    if random := has("split", 0.5):
+        lines = [["side/0", "side/1"], ["side/2", "side/3"]]
+        found.acts.append((random.randrange(30, 300), {"do": "line", "lines": lines, "for": 120}))
     if random := has("stall", 0.3):
         found.acts.append((random.randrange(30, 400), "stall"))
     if has("hosts", 0.4):

@@ -40,6 +40,7 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
 @click.option(
     "--channels", is_flag=True, help="Also draw false data on any channel, and duty cycles."
 )
+@click.option("--splits", is_flag=True, help="Also draw splits, and lies about breakers.")
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option
@@ -50,6 +51,7 @@ def fuzz(
     wide: bool,
     hardware: bool,
     channels: bool,
+    splits: bool,
     out: Path | None,
     policy: str | None,
     workers: int | None,
@@ -57,7 +59,7 @@ def fuzz(
     """Look for a broken promise in seeded random scenarios, or in the given files."""
     from gridsieve.tools import fuzz
 
-    if files and (wide or hardware or channels or (seeds, start) != (None, None)):
+    if files and (wide or hardware or channels or splits or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
     if seeds and seeds > sys.maxsize:
         raise InputError(f"--seeds: the limit is {sys.maxsize:,}")
@@ -73,6 +75,7 @@ def fuzz(
             wide=wide,
             hardware=hardware,
             channels=channels,
+            splits=splits,
         )
     return Answer(result, fuzz.describe(result), result.exit_code)
 

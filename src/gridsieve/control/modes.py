@@ -19,7 +19,6 @@ RETURNING: Final = Mode("joining", False)  # has caught up; falling back would b
 HOLD: Final = Mode("degraded", True)
 FALL_BACK: Final = Mode("ok", True)  # now, as any later hold would jolt the island
 OVERDUE: Final = Mode("ok", False)
-DARK: Final = Mode("dark", False)  # or the setpoint would wind up before the power is back
 WAIT: Final = Mode("ok", False)
 STEER: Final = Mode("ok", False)
 
@@ -31,8 +30,7 @@ def mode_of(
     returning: bool,  # it has used no neighbor since it joined, and should not fall back yet
     disk_failed: bool,  # it answered in this life, and has now failed for too long
     disk_overdue: bool,
-    dark: bool,  # its bus is dead
-    sample_fit: bool,  # new, timely, sound, and taken after the converter had the last setpoint
+    sample_fit: bool,  # new, timely, sound, of a live bus, and taken under the last setpoint
 ) -> Mode:
     if not caught_up:
         return JOINING
@@ -42,8 +40,6 @@ def mode_of(
         return FALL_BACK
     if disk_overdue:
         return OVERDUE
-    if dark:
-        return DARK
     if not sample_fit:
         return WAIT
     return STEER

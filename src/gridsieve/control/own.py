@@ -30,6 +30,7 @@ class Own:
         self.joined_at: i64 = NEVER
         self.blind = True  # its newest sample is late
         self.sensor_fault = False
+        self.dark = False  # its bus is dead
         self.pinned = True  # the converter cannot follow the others just now
         self._site = site
         self._scores = scores

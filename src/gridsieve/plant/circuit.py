@@ -20,6 +20,7 @@ from mypy_extensions import i64
 
 from gridsieve.errors import SimulatorError
 from gridsieve.plant.mesh import Mesh, zeros
+from gridsieve.scenario.breakers import joined_buses
 from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
 
 if TYPE_CHECKING:
@@ -105,7 +106,9 @@ class Circuit:
         self.voltage = vec[float]([1.0] * len(buses))
         self.share = zeros(len(self.rating))
         self.flow = zeros(len(ends))  # on each line, from its start to its end
-        self._schedule = schedule
+        self._island, self._schedule = island, schedule
+        self.sections = [list(range(len(buses)))]  # the buses of each
+        self._dead = vec[bool]([False] * len(buses))  # cut off from every source
         self._rewirings: i64 = 0
         self._power = schedule.power_kw
         self._current = schedule.current_kw
@@ -133,19 +136,37 @@ class Circuit:
             for line in range(i64(len(self._closed))):
                 self.conductance[line] = 0.0 if schedule.openings[line] else self._closed[line]
             self._mesh.wire(self.conductance)
+            self.sections = joined_buses(self._island, [each > 0.0 for each in self.conductance])
+            self._dead = vec[bool]([False] * len(self.voltage))
             self._stale = True
 
     def settle(self) -> None:
         """Find the stable operating point. A brownout stands only if there is no higher one."""
+        if len(self.sections) > 1:
+            self._discharge()
         self._descend()
-        for level in self.voltage:
-            if level < BROWNOUT:
+        voltage, dead = self.voltage, self._dead
+        for at in range(i64(len(voltage))):
+            if voltage[at] < BROWNOUT and not dead[at]:
                 highest = max(self.reference[: len(self.rating)])
-                for bus in range(i64(len(self.voltage))):
-                    self.voltage[bus] = highest
+                for bus in range(i64(len(voltage))):
+                    voltage[bus] = 0.0 if dead[bus] else highest
                 self._stale = True
                 self._descend()
                 return
+
+    def _discharge(self) -> None:
+        """A section without a source has no voltage, even if no load would draw it down."""
+        for buses in self.sections:
+            is_dead = not any(self._can_feed(bus) for bus in buses)
+            for bus in buses:
+                self._dead[bus] = is_dead
+                if is_dead and self.voltage[bus] != 0.0:
+                    self.voltage[bus], self._stale = 0.0, True
+
+    def _can_feed(self, bus: i64) -> bool:
+        has_converter = bus < len(self.rating) and self.ceiling[bus] > 0.0
+        return has_converter or self._power[bus] < 0.0 or self._current[bus] < 0.0
 
     def browned_out(self) -> bool:
         """Whether a bus is so low that its loads give way, or so high that its generation does."""

@@ -9,7 +9,6 @@ from mypy_extensions import i64
 
 from gridsieve.plant.circuit import TOLERANCE, Circuit, line_ends
 from gridsieve.plant.mesh import Mesh, zeros
-from gridsieve.scenario.breakers import joined_buses
 from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
 
 if TYPE_CHECKING:
@@ -26,7 +25,7 @@ class SteadyState:
     def __init__(self, island: Island, ohms: list[float], schedule: Schedule) -> None:
         self.circuit = Circuit(island, ohms, schedule)
         self._mesh = Mesh(len(island.buses), line_ends(island), self.circuit.conductance)
-        self._island, self._schedule = island, schedule
+        self._schedule = schedule
         self._rewirings: i64 = -1
         self._fed: list[list[int]] = []  # the buses of each section that has a converter
 
@@ -73,7 +72,7 @@ class SteadyState:
         """A section's currents will sum to zero, so its one path to ground carries nothing."""
         circuit, self._rewirings = self.circuit, self._schedule.rewirings
         circuit.rewire()
-        sections = joined_buses(self._island, [count == 0 for count in self._schedule.openings])
+        sections = circuit.sections
         self._fed = [buses for buses in sections if buses[0] < len(circuit.rating)]
         ground = zeros(len(circuit.voltage))
         for buses in sections:

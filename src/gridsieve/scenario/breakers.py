@@ -3,9 +3,8 @@
 Any line can open, so none of this depends on the events. Buses go by ``Island.bus_order``.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from heapq import heappop, heappush
-from itertools import islice
 from typing import NamedTuple
 
 from gridsieve.scenario import graph, limits
@@ -65,20 +64,32 @@ def breakers(island: Island, f: int) -> list[Breaker]:
         if near < far
     )
     index = {name: node for node, name in enumerate(island.node_names)}
-    wanted = []
+    inputs = dict.fromkeys(range(island.size), limits.CONTACTS_PER_NODE)  # of those with any left
+    watchers: list[set[int]] = [set() for _ in spans]
+
+    def wire(number: int, nodes: Iterable[int]) -> None:
+        """To the first of them that has room."""
+        wired = watchers[number]
+        node = next((node for node in nodes if node in inputs or node in wired), None)
+        if node is not None and node not in wired:
+            wired.add(node)
+            inputs[node] -= 1
+            if not inputs[node]:
+                del inputs[node]
+
+    ends = []
     for number, (lines, a, b) in enumerate(spans):
         named = [index[name] for line in lines for name in island.lines[line].watchers or ()]
-        wanted += [(-1, 0.0, number, node) for node in named]
-        for near, far in () if named else ((a, b), (b, a)):
-            nearest = islice(_nearest(wiring, nodes_at, near, far), 2 * f + 1)
-            wanted += [(rank, ohm, number, node) for rank, (ohm, node) in enumerate(nearest)]
-    # A node has only so many inputs, so every end gets its first watcher before any gets a second.
-    watchers: list[set[int]] = [set() for _ in spans]
-    inputs = [limits.CONTACTS_PER_NODE] * island.size
-    for _, _, number, node in sorted(wanted):
-        if inputs[node] and node not in watchers[number]:
-            inputs[node] -= 1
-            watchers[number].add(node)
+        for node in named:
+            wire(number, [node])
+        if not named:
+            ends += [(number, a, b), (number, b, a)]
+    # Each end gets a watcher before any gets a second, and nodes get their own lines first.
+    ends.sort(key=lambda end: end[1] not in nodes_at)
+    searches = [(number, _nearest(wiring, nodes_at, near, far)) for number, near, far in ends]
+    for number, nearest in searches * (2 * f + 1):
+        if inputs:
+            wire(number, nearest)
     return [
         Breaker(lines, (a, b), tuple(sorted(nodes)))
         for (lines, a, b), nodes in zip(spans, watchers, strict=True)
@@ -116,13 +127,13 @@ def _reduced(island: Island, sensed: set[int]) -> _Wiring:
 
 def _nearest(
     wiring: _Wiring, nodes_at: dict[int, list[int]], start: int, beyond: int
-) -> Iterator[tuple[float, int]]:
-    """The nodes on one side of a breaker, each with the ohms of the shortest way to it."""
+) -> Iterator[int]:
+    """The nodes on one side of a breaker, by the ohms of the shortest way to each."""
     seen, queue = {beyond}, [(0.0, start)]
     while queue:
         ohm, bus = heappop(queue)
         if bus not in seen:
             seen.add(bus)
-            yield from ((ohm, node) for node in nodes_at.get(bus, ()))
+            yield from nodes_at.get(bus, ())
             for far, span in wiring[bus].items():
                 heappush(queue, (ohm + span.ohm, far))

@@ -201,8 +201,8 @@ def check(
         line.watchers = [name for name in line.watchers or () if name in nodes] or None
     island.lines = [line for line in island.lines if idle.isdisjoint((line.start, line.end))]
     island.links = distinct(filter(idle.isdisjoint, island.links))
-    _check_crowding(lines, limits.LINES_PER_BUS, "lines", place)
-    _check_crowding(island.links, limits.LINKS_PER_NODE, "links", place)
+    _check_crowding(lines, set(island.node_buses), limits.LINES_PER_NODE, "lines", place)
+    _check_crowding(island.links, nodes, limits.LINKS_PER_NODE, "links", place)
 
     if pieces := apart(island):
         a, b = pieces[:2]
@@ -252,8 +252,11 @@ def distinct(links: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
     return list(first.values())
 
 
-def _check_crowding(pairs: list[tuple[str, str]], limit: int, key: str, place: Place) -> None:
-    for bus, found in Counter(end for pair in pairs for end in pair).most_common(1):
+def _check_crowding(
+    pairs: list[tuple[str, str]], among: Set[str], limit: int, key: str, place: Place
+) -> None:
+    ends = Counter(end for pair in pairs for end in pair if end in among)
+    for bus, found in ends.most_common(1):
         (place / key).at_most(found, limit, f"{key} at bus {bus!r}")
 
 

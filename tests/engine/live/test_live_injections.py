@@ -168,3 +168,17 @@ def test_an_order_signs_only_its_own_reinstatement(tmp_path, monkeypatch):
     event = scenarios.read_event(f'{{do = "reinstate", nodes = ["{A}"]}}', model, 50)
     order = configs.order(len(earlier), [Amendment(len(earlier), 0, event)])
     assert len(order.reinstatements) == 6 and len(signed) == 2
+
+
+def test_an_injected_opening_splits_the_island_and_each_section_settles(start, write):
+    write(scenario(ENDLESS, controllers=6))
+    run, lines = start("out", "--slowdown", 1), [["isle-0/0", "isle-0/5"], ["isle-0/2", "isle-0/3"]]
+    run.reach(10)
+    opening = operator.inject(run.out, {"do": "line", "lines": lines}).event
+    finish(run, opening.at + 260)
+    found = gridsieve.open_run(run.out)
+    assert found.verdict.promises["agreement"] == "held"
+    last = found.frame("plant").query(f"round == {opening.at + 250}")
+    shares = last.share.to_numpy().reshape(2, 3)
+    assert abs(shares - shares[:, :1]).max() < 0.02 < abs(shares[0, 0] - shares[1, 0])
+    assert last.voltage.to_numpy().reshape(2, 3).mean(1) == pytest.approx([1, 1], abs=0.005)

@@ -128,7 +128,7 @@ def test_the_draw_of_splits_parts_nodes_and_spoils_their_contacts(many, split):
         for event in added:
             labels = sections(island, closed_lines(island, case.events, event.at))
             found["parted"] += event.do == "line" and len(set(labels[: island.size])) > 1
-    kinds = {(kind, None) for kind in ("line", "cut", "trip", "breaker")}
+    kinds = {(kind, None) for kind in ("line", "restore", "cut", "trip", "breaker")}
     assert found.keys() == {"parted", ("contact", "stuck"), ("contact", "dead"), *kinds}
     assert found["parted"] >= 30
 

@@ -47,9 +47,10 @@ class GainSchedule:
     def _compare_with_neighbors(self, own: Own, message: Message) -> None:
         """The aim is old, so all may be off it alike, and steering to it moves only the voltage.
 
-        The neighbors' shares are new. While all with sound sensors steer, an error counts as far
-        as one of them shows it. A liar can only widen that. What moves only the voltage, as an
-        asked share's gap does, must not outrun the converters at a limit, or they would swing.
+        The neighbors' shares are new. While all with sound sensors steer in this section, an error
+        counts as far as one of them shows it. A liar can only widen that. What moves only the
+        voltage, as an asked share's gap does, must not outrun the converters at a limit, or they
+        would swing.
         """
         gains, free = self._gains, not is_limited(message)
         in_step = gains.slope / gains.shares[message.sender] if free else 1.0
@@ -57,9 +58,9 @@ class GainSchedule:
         heard = False
         entries, is_whole = own.board.entries, own.board.members == self._grid.size
         for neighbor in own.neighbors:
-            member = is_whole or entries[neighbor.index].member
-            if member and neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
-                if not (neighbor.trusted and neighbor.message.steering):
+            if neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
+                member = is_whole or entries[neighbor.index].member
+                if not (member and neighbor.trusted and neighbor.message.steering):
                     return
                 gap = neighbor.message.share - message.share
                 if free and is_limited(neighbor.message):

@@ -257,6 +257,7 @@ class Flooding:
             self.mine = last if origin.two_faced else reading
         elif not self._board.entries[me].live:
             self._board.post(me, date, voltage, share, 0, voltage, share)  # unsigned, for now
+            self._board.post_contacts(me, opened)
 
     def fill(self, round: i64, slot: i64, packet: Packet, frame: Frame) -> None:
         """Put in the receipt, and what the log has gained since the neighbor was last sent any."""

@@ -20,7 +20,7 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.params import MOST_AHEAD_ROUNDS, NEVER, clip
+from gridsieve.control.params import FLOOD_ROUNDS, MOST_AHEAD_ROUNDS, NEVER, clip
 from gridsieve.control.readings.board import Board
 from gridsieve.control.readings.past import SHARE, VOLTAGE
 from gridsieve.control.readings.ranks import Ranks
@@ -47,18 +47,19 @@ class Survey:
         self._grid, self._me = site.grid, site.index
         self._excluded_at = vec[i64]([_NOT_YET] * site.grid.size)  # since when that is known
         self._version: i64 = -1  # of the board
+        self._voltage = 1.0  # this node's, then
         self._low_share = self._high_share = nan  # until they are asked for
         self._supposed = Supposition(site.grid, site.index)
         self._dates = Ranks(site.grid.size)
         self._order = Tournament(site.grid.size)  # by their values, times the sign of an end
         self._ends = vec[float]([inf] * site.grid.size)  # by node, times that sign
 
-    def take(self, round: i64, board: Board) -> None:
-        """The last one stands until the board changes."""
+    def take(self, round: i64, board: Board, voltage: float) -> None:
+        """The last one stands until the board changes. The voltage is this node's newest."""
         dates, version = self._dates, board.version
         if version == self._version and dates.count:
             return
-        self._version, dates.count = version, 0
+        self._version, self._voltage, dates.count = version, voltage, 0
         self._low_share = self._high_share = nan
         for node in range(self._grid.size):
             entry, known = board.entries[node], self._excluded_at[node]
@@ -151,10 +152,15 @@ class Survey:
                     ends[node] = min(ends[node], value)
 
     def _common_end(self, board: Board, sign: float) -> float:
-        """Each node may go as far as its end, or as far as its own reading."""
-        common = -inf
+        """Each node may go as far as its end, or as far as its own samples.
+
+        Where a turn outlasts a flood, those may have moved far since its reading, and nodes hear of
+        that at different times. So they count as having moved by up to twice as much as this one's.
+        """
+        common, reach = -inf, 2.0 if self._grid.turn_rounds > FLOOD_ROUNDS else 0.0
         for node in range(self._grid.size):
             entry = board.entries[node]
             if entry.counted and entry.member:
-                common = max(common, min(self._ends[node], sign * entry.voltage))
+                moved = min(reach * sign * (self._voltage - entry.my_voltage), 0.0)
+                common = max(common, min(self._ends[node], sign * entry.voltage + moved))
         return sign * (inf if common == -inf else common)

@@ -219,7 +219,7 @@ class MeterCheck:
         self._failed_at: i64 = NEVER
 
     def compare(self, node: i64, date: i64, voltage: float) -> None:
-        """Take a far end's voltage. A bus's only line cannot be open."""
+        """Take a far end's voltage."""
         sensors = self._sensors
         for end in self._ends:
             if end.node != node or date > sensors.judged_until:
@@ -229,7 +229,7 @@ class MeterCheck:
             elif (pair := self._pair(end, date, voltage)).inductive > self._leap:
                 end.leapt_at = max(end.leapt_at, date)  # the line says little of either end
                 end.hear(pair)
-            elif len(self._lines) == 1 or flows(self._accuracy, pair.current):
+            elif flows(self._accuracy, pair.current) or self._only_line_is_closed(date):
                 end.compare(pair)
             else:
                 end.hear(pair)
@@ -279,6 +279,12 @@ class MeterCheck:
             if self._has_moved(round) | self._is_noisy(round):
                 self._failed_at = round
         return date - self._failed_at < FREE_ROUNDS
+
+    def _only_line_is_closed(self, date: i64) -> bool:
+        contacts, breaker = self._grid.contacts[self._me], self._lines[0].breaker
+        if len(self._lines) > 1 or breaker not in contacts:
+            return False
+        return not self._sensors.opened_at(date) >> place_of(breaker, contacts) & 1
 
     def _pair(self, end: End, date: i64, far: float) -> Pair:
         sensors, line = self._sensors, end.place

@@ -4,6 +4,7 @@ A converter is named once over ``f`` of its neighbors, and at least two, doubt i
 voltage they must sit at the far ends of its lines, and to be heard they need a way around it.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from itertools import count
 
@@ -53,7 +54,9 @@ def _witness(
     nodes = zip(island.node_names, island.node_buses, strict=True)
     found = [name for name, bus in nodes if bus in far]
     missing = wanted - len(found)
+    lines = Counter(end for line in island.lines for end in (line.start, line.end))
     plain = [bus.name for bus in island.plain_buses if bus.name in far]
+    plain = [bus for bus in plain if lines[bus] <= limits.LINES_PER_NODE]
     if missing > 0 and (not plain or island.size + missing > limits.CONTROLLERS_PER_ISLAND):
         return
     for _ in range(missing):

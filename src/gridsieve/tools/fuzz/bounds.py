@@ -59,8 +59,6 @@ def _poor_link(event: Event, settings: Settings) -> bool:
 
 def inside(scenario: Scenario) -> bool:
     return all(
-        linked(island)
-        and wired(island, scenario.events)
-        and withstands(island, scenario.events, scenario)
+        linked(island) and withstands(island, scenario.events, scenario)
         for island in scenario.islands
     )

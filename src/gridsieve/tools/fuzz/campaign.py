@@ -8,7 +8,7 @@ from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from gridsieve import scenario as scenarios
 from gridsieve.judge.verdict import PROMISES
@@ -19,6 +19,7 @@ from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
 from gridsieve.tools.fuzz.hardware import add_hardware
 from gridsieve.tools.fuzz.shrink import shrink
+from gridsieve.tools.fuzz.splits import add_splits
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, exit_code, keep
 
 SHRUNK_PER_KIND = 3  # the rest are most likely the same bug; replaying one shrinks it
@@ -32,6 +33,7 @@ class _Draw(Struct, frozen=True):
     wide: bool
     hardware: bool
     channels: bool
+    splits: bool
 
 
 class FailedCase(Struct, kw_only=True):
@@ -74,6 +76,7 @@ def run(
     wide: bool = False,
     hardware: bool = False,
     channels: bool = False,
+    splits: bool = False,
 ) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
@@ -83,7 +86,7 @@ def run(
         probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
         load_plug_ins(probe)
         policy = probe.control.policy
-    draw = _Draw(policy, wide, hardware, channels)
+    draw = _Draw(policy, wide, hardware, channels, splits)
     command = _command(sources, draw) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
         outcome, failed = _try_all(sources, draw, workers, progress)
@@ -137,6 +140,7 @@ def _scenario(draw: _Draw, source: Source) -> Scenario:
     if isinstance(source, int):
         policy = draw.policy or Control().policy
         drawn = (generate_wide if draw.wide else generate)(source, policy, draw.channels)
+        drawn = add_splits(drawn) if draw.splits else drawn
         return add_hardware(drawn) if draw.hardware else drawn
     scenario = scenarios.load(source, policy=draw.policy)
     precheck(scenario, str(source), plug_ins=True)
@@ -167,8 +171,8 @@ def _write(draw: _Draw, job: tuple[Source, FailedCase]) -> None:
 def _command(sources: Sequence[Source], draw: _Draw) -> str:
     policy = draw.policy
     if isinstance(sources[0], int):
-        words = ["--start", str(sources[0]), "--seeds", str(len(sources)), *["--wide"] * draw.wide]
-        words += ["--hardware"] * draw.hardware + ["--channels"] * draw.channels
+        words = ["--start", str(sources[0]), "--seeds", str(len(sources))]
+        words += [f"--{name}" for name, value in structs.asdict(draw).items() if value is True]
         policy = None if policy == Control().policy else policy
     else:
         words = list(map(str, sources))

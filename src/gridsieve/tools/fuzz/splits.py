@@ -8,6 +8,7 @@ from msgspec import structs
 from gridsieve.scenario.breakers import breakers
 from gridsieve.scenario.events import CONTACT_FAULTS, fitting
 from gridsieve.scenario.model import Event, Island, Scenario
+from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.fuzz import bounds
 from gridsieve.tools.fuzz.cases import BURST, PROPOSALS, QUIET, masks
 
@@ -34,6 +35,11 @@ def add_splits(scenario: Scenario) -> Scenario:
                     if not hidden and bounds.withstands(island, [*events, event], scenario):
                         events = [*events, event]
                 break
+    lone = [event for event in events if event.lines]
+    if len(lone) == 1 and lone[0] not in scenario.events and lone[0].until is not None:
+        events = [event for event in events if not event.lines]  # the same, in other words
+        events += [structs.replace(lone[0], until=None)]
+        events += [Event(at=lone[0].until, do="restore", lines=lone[0].lines)]
     return structs.replace(scenario, events=sorted(fitting(events, rounds), key=lambda e: e.at))
 
 
@@ -52,9 +58,9 @@ def draw_cut(island: Island, random: Random) -> tuple[Lines, list[str]]:
 
 
 def closed_lines(island: Island, events: list[Event], round: int) -> list[bool]:
-    opened = {frozenset(ends) for event in events if event.active(round) for ends in event.lines}
-    ends = [{f"{island.name}/{line.start}", f"{island.name}/{line.end}"} for line in island.lines]
-    return [frozenset(pair) not in opened for pair in ends]
+    schedule = Schedule(Scenario(islands=[island], events=events), island)
+    schedule.advance(round)
+    return [count == 0 for count in schedule.openings]
 
 
 def watchers_of(island: Island, lines: Lines, f: int) -> list[str]:
