@@ -261,6 +261,15 @@ def test_a_spoof_spares_its_first_honest_neighbors_the_plain_lie(spare):
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors[spare:]
 
 
+@pytest.mark.parametrize("contacts", ["true", "hide", "feign"])
+def test_a_byzantine_liar_can_lie_about_its_breakers_too(contacts):
+    first = {"share": 0.1, "contacts": contacts}
+    bench = Bench(island_with({"attack": "byzantine", "options": {"first": first}}))
+    (own,) = [one for one in bench.run_until(100).packets()[0].readings if one.origin == LIAR]
+    watched = len(bench.liar.site.grid.contacts[LIAR])
+    assert watched and own.opened.bit_count() == (watched if contacts == "feign" else 0)
+
+
 def test_a_driven_converter_is_held_while_its_messages_stay_true():
     bench = Bench(island_with({"attack": "drive", "until": 90, "options": {"setpoint": 1.0}}))
     for round in bench.rounds(50, 100):

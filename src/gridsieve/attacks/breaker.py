@@ -5,9 +5,17 @@ from typing import ClassVar, Final
 from gridsieve.attacks.attack import Attack, Variants
 from gridsieve.attacks.readings import Signer
 from gridsieve.control.message import Message
+from gridsieve.control.site import Site
 from gridsieve.control.wire.packet import Packet
 
 _FLAP_ROUNDS: Final = 30  # about as often as a node may sign
+
+
+def claimed_open(site: Site, claim: str) -> int | None:
+    """The bits of the contacts that a liar signs as open. None leaves them true."""
+    if claim == "feign":
+        return (1 << len(site.grid.contacts[site.index])) - 1
+    return 0 if claim == "hide" else None
 
 
 class BreakerLie(Attack):
@@ -18,13 +26,13 @@ class BreakerLie(Attack):
 
     def start(self) -> None:
         self.claim, self.signer = self.variant("claim"), Signer(self)
-        self.all_open = (1 << len(self.site.grid.contacts[self.site.index])) - 1
 
     def plan(self, truth: Message) -> None:
-        flapped = (self.round - self.event.at) // _FLAP_ROUNDS % 2 == 1
-        feigns = self.claim == "feign" or (self.claim == "flap" and not flapped)
+        claim = str(self.claim)
+        if claim == "flap":
+            claim = "hide" if (self.round - self.event.at) // _FLAP_ROUNDS % 2 else "feign"
         values = truth.voltage, self.controller.sensors.steady_share
-        self.signer.offer(values, opened=self.all_open if feigns else 0)
+        self.signer.offer(values, opened=claimed_open(self.site, claim))
 
     def tamper(self, slot: int, packet: Packet) -> None:
         self.signer.swap(packet)

@@ -5,6 +5,7 @@ from typing import ClassVar, Final
 import msgspec
 
 from gridsieve.attacks.attack import Pair
+from gridsieve.attacks.breaker import claimed_open
 from gridsieve.attacks.disguise import Disguised, Gates
 from gridsieve.attacks.options import Strategy, Tactic
 from gridsieve.attacks.readings import Relay, Signer
@@ -60,7 +61,8 @@ class Byzantine(Disguised):
         ways = (way, -way) if self.strategy.equivocate else (way,)
         if tactic.sign:
             faces = [self.readings(each) for each in ways]
-            self.signer.offer(*faces, doubts=self.doubted(), far=way * tactic.far_voltage)
+            far, opened = way * tactic.far_voltage, claimed_open(self.site, tactic.contacts)
+            self.signer.offer(*faces, doubts=self.doubted(), far=far, opened=opened)
         if self.slander and tactic.isolate:
             self.slander.accuse(truth)
 

@@ -30,6 +30,7 @@ class Tactic(Struct, forbid_unknown_fields=True):
     relay: Literal["all", "none", "high", "low", "old"] = "all"  # high and low are by voltage
     # The far end of one line, by voltage; of all lines; those and the neighbors; or themselves.
     doubt: Literal["none", "high", "low", "lines", "all", "self"] = "none"
+    contacts: Literal["true", "hide", "feign"] = "true"  # they sign all as closed, or as open
     isolate: bool = False  # they sign isolation records against their honest neighbors
     talk: bool = True  # False: they send nothing
     sign: bool = True  # False: they sign no readings

@@ -95,6 +95,8 @@ def test_the_search_draws_each_attack_a_man_in_the_middle_and_duty_cycles():
     space, random = Space([Target(island(), None, None)]), Random(1)
     drawn = [space.scenario(space.draw(random)).events for _ in range(1000)]
     assert {events[0].attack or events[0].do for events in drawn} == {*ATTACKS, "intercept"}
+    tactics = [events[0].options.get("first", {}) for events in drawn]
+    assert {tactic.get("contacts") for tactic in tactics} == {None, "hide", "feign"}
     assert {events[0].shape for events in drawn} == {None, *SHAPES}
     assert {events[0].do for events in drawn if events[1:]} == {"hijack", "intercept"}
 

@@ -27,6 +27,7 @@ _CHANNELS = {
 }
 _FALSE_DATA = 0.6  # of the attacks that can have a shape become false data on one of those
 _CYCLED = 0.4  # of that has a duty cycle
+_CONTACTS = 0.3  # of the byzantine liars lie about breakers too
 _GANG_DRAWS = 200
 _EARLIEST = 20  # a round by which the island has met
 
@@ -114,6 +115,8 @@ class Space:
         if self._channels and ATTACKS[attack].shaped and aside.random() < _FALSE_DATA:
             other = plan._replace(keys=self._false_data(aside.choice(list(_CHANNELS)), aside))
             return other if self._can_hit(other) else plan
+        if self._channels and attack == "byzantine" and aside.random() < _CONTACTS:
+            return plan._replace(keys=_with_contacts(plan.keys, aside))
         return plan
 
     def _can_hit(self, plan: AttackPlan) -> bool:
@@ -190,6 +193,13 @@ def _less_one(keys: Keys) -> Iterator[tuple[str, Keys]]:
         yield key, {other: keys[other] for other in keys if other != key}
         if isinstance(value, dict):
             yield from ((f"{key}.{path}", keys | {key: less}) for path, less in _less_one(value))
+
+
+def _with_contacts(keys: Keys, random: Random) -> Keys:
+    options = dict(keys["options"])
+    for tactic in ("first", "second"):
+        options[tactic] = options[tactic] | {"contacts": random.choice(("hide", "feign"))}
+    return keys | {"options": options}
 
 
 def _complete(keys: Keys) -> bool:
