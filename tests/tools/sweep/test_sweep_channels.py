@@ -18,7 +18,9 @@ def sweep(policy, channels):
 def test_each_channel_gets_a_delay_and_rates():
     result = sweep("screened", list(CHANNELS))
     points = {row["event.1.channel"]: row for row in result.roc.to_pylist()}
-    assert result.table["undetected"].to_pylist() == [0] * len(CHANNELS)
+    assert result.table["undetected"].to_pylist() == [name == "readings" for name in CHANNELS]
+    unseen = points.pop("readings")  # a false share looks like a load
+    assert unseen["true_positive_rate"] == unseen["false_positive_rate"] == 0
     for point in points.values():
         assert point["false_positive_rate"] == 0
         assert point["true_positive_rate"] == pytest.approx(

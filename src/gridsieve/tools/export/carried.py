@@ -14,7 +14,7 @@ from gridsieve.judge.terms import Array
 from gridsieve.runfolder import tables
 from gridsieve.scenario.waveform import Waveform
 from gridsieve.tools.archive import IslandArchive, SentValues
-from gridsieve.tools.export.columns import TEXT, batch, features, has_no_estimates, read, words
+from gridsieve.tools.export.columns import TEXT, batch, catching_up, features, is_blank, read, words
 
 _VALUES = ("est_voltage", "est_share")
 SCHEMA = pa.schema(
@@ -44,14 +44,13 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
         sent = sent_values.sent(chunk)
         values = [each[chunk.new][:, sender] for each in (chunk.sent_voltage, chunk.sent_share)]
         intercepted = _intercept(chunk, values)  # a claim has that in it already
-        joining = np.isnan(values[0])
         lying = np.zeros(values[0].shape, bool)
         lies = claims.between(chunk.start, chunk.stop)
         cells = lies["round"] - chunk.start, graph.edge[lies["node"], lies["to"]]
         for name, column in zip(_VALUES, values, strict=True):
             column[cells] = np.where(np.isnan(lies[name]), np.nan, lies[name])
         lying[cells] = sent.lying[cells[0], lies["node"]]
-        joining &= has_no_estimates(*values)
+        joining = catching_up(chunk)[:, sender] & is_blank(*values)
         for column in values:
             column[joining] = np.nan
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 from gridsieve.judge import chunks
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Cursor
-from gridsieve.judge.terms import Array
+from gridsieve.judge.terms import STATUS_NAMES, Array
 from gridsieve.records.rounding import rounded
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.damage import raise_or_collect
@@ -47,8 +47,17 @@ def features(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
     return numbers(rounded(values), keep)
 
 
-def has_no_estimates(voltage: Array, share: Array) -> Array:
-    """A node that joins sends zeros. Only a liar's are on record, and must not stand out."""
+def catching_up(chunk: chunks.Chunk) -> Array:
+    """By new round and node: its messages have zeros in place of estimates.
+
+    Only a liar's zeros are on record, and must not stand out.
+    """
+    joining = chunk.status == STATUS_NAMES.index("joining")
+    return np.asarray(joining & np.isnan(chunk.sent_voltage))[chunk.new]
+
+
+def is_blank(voltage: Array, share: Array) -> Array:
+    """Whether a lie has left one of those zeros."""
     return np.asarray((voltage == 0) | (share == 0))
 
 

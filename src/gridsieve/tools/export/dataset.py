@@ -20,8 +20,9 @@ from gridsieve.tools.archive import ArchivedHit, IslandArchive, Sent, SentValues
 from gridsieve.tools.export.columns import (
     TEXT,
     batch,
+    catching_up,
     features,
-    has_no_estimates,
+    is_blank,
     numbers,
     read,
     words,
@@ -86,7 +87,7 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
         sent.sensed_voltage[lost] = sent.sensed_share[lost] = np.nan
         if not archived.claims_have_setpoints:
             sent.setpoint[:] = np.nan
-        joining = np.isnan(estimates[0]) & has_no_estimates(*sent[:2])
+        joining = catching_up(chunk) & is_blank(*sent[:2])
         sent.est_voltage[joining] = sent.est_share[joining] = np.nan
         # A neighbor that sent what no table has leaves the median unknown.
         unknown = (np.isnan(estimates[0]) & ~np.isnan(chunk.est_voltage[new])) & ~sent.lying
