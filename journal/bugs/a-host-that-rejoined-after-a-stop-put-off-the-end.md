@@ -25,3 +25,5 @@ Those extra rounds had also made an island count as tested whose host was away f
 **Test.** `test_a_host_that_has_not_begun_runs_no_round_after_the_confirmed_end`.
 
 **Open** if the late host hears of the stop only after it has begun, as behind a cut. The xfail is `test_nor_had_host_0`.
+
+A host that obeyed is no longer said to be killed, or its records gone. Its fault has the detail `ended`, and over 2 s of it leave the run inconclusive.

@@ -34,6 +34,12 @@ def test_a_stop_takes_back_no_break_that_a_host_may_have_announced(tmp_path, bac
     assert any("range was announced as broken" in one for one in reasons) == (backed_up > 70)
 
 
+@pytest.mark.parametrize(("end", "detail"), [("asked", "ended"), (None, "host")])
+def test_a_host_that_ended_before_the_others_is_not_said_to_be_killed(tmp_path, end, detail):
+    gathered(tmp_path, host(0) + host(1, range(50), end=end))
+    assert {row[-1] for row in rows(tmp_path, "faults") if "lost" in row} == {detail}
+
+
 def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
     info = gathered(tmp_path, host(0, range(50), end="asked") + host(1))
     assert (info.rounds_run, info.complete) == (50, False)

@@ -213,3 +213,20 @@ def test_nor_does_it_stop_the_run(machines):
 
 def test_host_0_and_its_replacement_never_both_win_the_vote(machines):
     assert not (machines(0, "127.0.0.1").wins() and machines(0, "127.0.0.3").wins())
+
+
+TWO_WORLDS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has left")
+
+
+@pytest.mark.parametrize("rejoins", [False, pytest.param(True, marks=TWO_WORLDS)])
+def test_a_host_that_has_left_backs_host_0_unless_it_joins_a_replacement(machines, rejoins):
+    """The old machine hears the same in both worlds. A replacement would have every log's end."""
+    old, guest = machines(0, "127.0.0.1"), machines(1, "127.0.0.2")
+    guest.ask(Leave(), Done)
+    guest.ask(Status(), Welcome)
+    if rejoins:
+        machines(0, "127.0.0.3")
+        machines(1, "127.0.0.4").ask(Status(terms=True), Welcome)
+    assert old.wins()
+    if rejoins:
+        pytest.fail("it decides beside its replacement")

@@ -15,7 +15,7 @@ import numpy as np
 from gridsieve.gathering import losses
 from gridsieve.gathering.history import History, Incarnation
 from gridsieve.gathering.spans import Span, Spans
-from gridsieve.records.faults import FROZEN, LATE_START, Fault, FaultKind
+from gridsieve.records.faults import ENDED, FROZEN, LATE_START, Fault, FaultKind
 from gridsieve.records.observations import (
     SLOW_SYNC_ROUNDS,
     ByKind,
@@ -174,8 +174,10 @@ class Witness:
             logged, hole = life.rounds, next(holes, None)
         if hole is not None:
             yield Fault(hole, None, node, None, "lost", "records")
-        if not self._lives or self._lives[-1].end is None or logged < self._rounds:
-            yield Fault(self._after_last_row(node, logged, None), None, node, None, "lost", "host")
+        has_ended = bool(self._lives and self._lives[-1].end)
+        if not has_ended or logged < self._rounds:
+            start = self._after_last_row(node, logged, None)
+            yield Fault(start, None, node, None, "lost", ENDED if has_ended else "host")
         # A start after the stop adds no row, but the folder may have the stores of its disk.
         last = max(self._lives, key=lambda life: life.rounds, default=None)
         disks = {

@@ -30,7 +30,9 @@ FROZEN: Final = "frozen"
 LATE_START: Final = "late start"
 AFRESH: Final = "afresh"  # of a ``no_plant``: it ends in the first round of a new start-up
 HAD_ORDER: Final = "had order"  # of a ``silence`` with no peer
+ENDED: Final = "ended"  # of a ``lost``
 CAUSES: Final = {
+    ENDED: "its host ended in good order, before the others",
     FROZEN: "stood still with its host",
     LATE_START: "started late with its host",
     HAD_ORDER: "had its reinstatement before the rest of its island",
