@@ -11,6 +11,7 @@ from gridsieve.engine.live.processes.spool import Ring, Spool
 from gridsieve.engine.node.receipts import Receipts
 from gridsieve.engine.node.taping import NodeTape
 from gridsieve.gathering.spans import Spans
+from gridsieve.records.tape import OLD_SAMPLE
 
 FAULT = range(100, 200)
 SOME = random.Random(1).sample(FAULT, 30)
@@ -82,6 +83,16 @@ def test_a_host_whose_clock_has_slept_reads_nothing_from_the_future(sent, is_han
     (frame := Frame()).load(datagram)
     receiver.begin(100, 100, 1)
     assert receiver.hear(frame) == is_handed_over
+
+
+def test_a_warm_up_may_lose_its_samples_from_another_host():
+    """It plays each round by itself, so no sample of the round before is left."""
+    ring = memoryview(bytearray(1024)), memoryview(bytearray(8))
+    tape = NodeTape([0], ring)
+    for round, sample in (39, 39), (40, -1):
+        tape.begin(round, sample, 1)
+    tape.flush()
+    assert OLD_SAMPLE not in bytes(ring[0])
 
 
 @pytest.mark.serial

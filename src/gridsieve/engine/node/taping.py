@@ -104,7 +104,7 @@ class NodeTape:
         stride = min(stride, _MOST_STRIDE)
         if stride != self._stride:
             self._put(_STRIDE + stride - 1, 1)
-        is_new, age = sample != self._sample, round - sample
+        is_new, age = sample >= 0 and sample != self._sample, round - sample
         self._put(_ROUND + (age if is_new and age < _NO_NEW_SAMPLE else _NO_NEW_SAMPLE), 1)
         if is_new and age >= _NO_NEW_SAMPLE:
             self.add(tape.operation(tape.OLD_SAMPLE, sample))
