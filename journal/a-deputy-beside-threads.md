@@ -19,4 +19,7 @@ A virtual run of 12 controllers and 100 rounds took 0.17 to 0.22 s from a proces
 
 A class lives only in the caller, so its deputy is a fork. That is one fork for each call, and it is guarded: it keeps the other threads' values alive, and forgets their half-done imports. The hang beside a product of matrices remains for it.
 
+A fork also ends without closing a class's log. It used to flush the files that the class or its module held, which missed a log inside a `csv.writer`, and hung on a file whose lock another thread had.
+Now the deputy first flushes every buffered file into `/dev/null`, each from a thread of its own. That drops what other threads wrote, and shows which locks are stuck. All other files are flushed from then on.
+
 **What I got wrong.** The first guard let go of those values when the deputy made a fork of its own, so the folder was deleted one step later.

@@ -280,6 +280,19 @@ def test_an_edit_that_is_still_in_sqlites_log_counts(shell, monkeypatch):
         assert digests_of({"g": "g.db"}) != before
 
 
+def test_open_is_no_method_in_a_class(shell):
+    write(shell, "class Loader: read = open", value="Loader().read('data').read()")
+    shell(*RUN, *CRASH, *MINE, "--engine", "virtual")
+    assert_only_the_first_was_seen(shell, 7)
+
+
+def test_a_listed_folder_may_have_a_link_to_itself(shell):
+    write(shell)
+    (shell.folder / "lab/again").symlink_to(".")
+    shell(*RUN, *MINE, "--set", 'files=["lab"]', "--engine", "virtual")
+    assert held_by(shell) == {"mine.py", "lab/late.py"}
+
+
 def test_a_listed_file_that_is_missing_is_refused(shell):
     said = shell(*RUN, "--set", 'files=["modle"]', expect=2).stderr
     assert "there is no file or folder 'modle'" in said

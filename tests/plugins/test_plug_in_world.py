@@ -204,22 +204,53 @@ def test_a_class_repeats_nothing_that_its_caller_wrote_to_the_log(script, tmp_pa
     assert sorted((tmp_path / "log").read_text().split()) == list("00112233hh")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any global may be the class's log")
-def test_a_run_leaves_alone_a_log_that_the_class_never_touches(script):
-    """A fork that flushes it hangs if another thread had its lock."""
-    text = """
-        import os
+@pytest.mark.parametrize("threads", ["", "threading.Timer(9, int).start()"], ids=["alone", "not"])
+def test_a_class_may_keep_its_log_in_any_object(script, tmp_path, threads):
+    text = f"""
+        import csv, threading
         from gridsieve.control.screened import Screened
-        LOG = open("log", "w")
-        LOG.write("mine")
+        ROWS = csv.writer(open("log", "w"))
+
+        class Logs(Screened):
+            def __init__(self, site, options):
+                super().__init__(site, options)
+                ROWS.writerow([site.index])
+
+        ROWS.writerow("h"); {threads}
+        gridsieve.run(gridsieve.build(TABLES, policy=Logs), engine=ENGINE)
+        for thread in threading.enumerate()[1:]: thread.cancel()
+        """
+    script(text)
+    assert (tmp_path / "log").read_text().split() == list("h0123")
+
+
+def test_a_log_that_another_thread_is_writing_neither_hangs_a_run_nor_gets_lines_twice(script):
+    """That thread has its lock at the fork, and has filled the buffer of a second one."""
+    text = """
+        import io, os, threading
+        from gridsieve.control.screened import Screened
+        go, inside, forked = (threading.Event() for _ in range(3))
+
+        class Slow(io.FileIO):
+            def write(self, data):
+                inside.set(), forked.wait()
+                return super().write(data)
+
+        LOCKED, FILLED = io.BufferedWriter(Slow("locked", "w")), open("filled", "w")
+
+        def write():
+            go.wait(), FILLED.write("once"), LOCKED.write(b"once"), LOCKED.flush()
 
         class Plain(Screened):
             pass
 
+        (writer := threading.Thread(target=write)).start()
+        os.register_at_fork(before=lambda: (go.set(), inside.wait()), after_in_parent=forked.set)
         gridsieve.run(gridsieve.build(TABLES, policy=Plain), engine=ENGINE)
-        print(os.path.getsize("log"))
+        writer.join(), FILLED.close()
+        print(open("locked").read(), open("filled").read())
         """
-    assert script(text, engine="virtual") == "0"
+    assert script(text) == "once once"
 
 
 def test_a_sweeps_workers_lose_no_line_of_a_log_that_each_empties(shell):

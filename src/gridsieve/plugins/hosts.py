@@ -19,11 +19,11 @@ from typing import TypeVar
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plugins import fixing, trial, view
 from gridsieve.plugins.copy import Copy
-from gridsieve.plugins.loading import START_S, load, note_logs
+from gridsieve.plugins.loading import START_S, load
 from gridsieve.plugins.named import files, is_users, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
-from gridsieve.system import processes, threads, workers
+from gridsieve.system import logs, processes, threads, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
@@ -64,8 +64,8 @@ def try_out(scenario: Scenario, check: Callable[[Scenario], object]) -> bool:
     different modules by one name, since a process has only one.
     Returns False if the same files have passed with the same options, and nothing was called.
     """
-    for spec in filter(classes.is_spec, specs(scenario)):
-        note_logs(spec)
+    if needs_fork(scenario):
+        logs.FLUSHED.update(logs.plain())
     by_file = {spec.rpartition(":")[0]: spec for spec in specs(scenario)}
     untried = [spec for file, spec in by_file.items() if file in files(scenario)]
     copy, key = fixing.current(), _trial_key(scenario)

@@ -1,14 +1,12 @@
 """Finding a policy, an attack or a plant by name. Naming a plug-in's file runs it."""
 
-import gc
 import hashlib
-import io
 import sys
 import traceback
 from contextlib import nullcontext
 from importlib.util import find_spec
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import ModuleType
 from typing import Any, TypeVar
 
 from gridsieve.control.baselines import Average, Threshold, Trim
@@ -21,7 +19,7 @@ from gridsieve.plugins import draws, view
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.plants import FMU_SUFFIX
-from gridsieve.system import children
+from gridsieve.system import children, logs
 
 T = TypeVar("T")
 
@@ -108,25 +106,9 @@ def _run(path: Path, file: str) -> dict[str, Any]:
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     sys.modules[module.__name__] = module
-    before = _buffered()
+    before = logs.buffered()
     with draws.alike(view.current.seed) if view.current else nullcontext():
         exec(compile(view.read(file), path, "exec"), vars(module))
-    children.LOGS.update(_buffered() - before)
+    logs.FLUSHED.update(logs.buffered() - before)
     children.flush_output()  # or each fork would repeat it
     return _loaded.setdefault(path, vars(module))
-
-
-def note_logs(spec: str) -> None:
-    """Have forks flush the plain files that a class, its methods' closures or its module hold."""
-    bases = _given(spec).__mro__
-    homes = [*bases, *filter(None, (sys.modules.get(base.__module__) for base in bases))]
-    held = [one for home in homes for one in list(vars(home).values())]
-    cells = [cell for one in held if type(one) is FunctionType for cell in one.__closure__ or ()]
-    for one in held + gc.get_referents(*cells):
-        if type(one.buffer if type(one) is io.TextIOWrapper else one) is io.BufferedWriter:
-            children.LOGS.add(one)
-
-
-def _buffered() -> set[io.IOBase]:
-    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
-    return {one for one in gc.get_objects() if type(one) in kinds}

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from enum import StrEnum
-from functools import cache
+from functools import lru_cache
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import Distribution
 from importlib.util import resolve_name
@@ -120,11 +120,13 @@ def _files_in(path: str) -> Iterator[str]:
     """A folder's hidden files are left out, and so are the results of runs and sweeps."""
     if not os.path.isdir(path):
         yield path
+    seen = set()  # as a link may lead back up
     for folder, below, names in os.walk(path, followlinks=True):
         below[:] = sorted(name for name in below if not is_hidden(name))
-        if {"run.json", "sweep.json"}.intersection(names):
+        if os.path.realpath(folder) in seen or {"run.json", "sweep.json"}.intersection(names):
             below.clear()
         else:
+            seen.add(os.path.realpath(folder))
             yield from (os.path.join(folder, name) for name in sorted(names) if not is_hidden(name))
 
 
@@ -140,7 +142,7 @@ def is_users(path: str) -> bool:
     return _is_not_installed(path)
 
 
-@cache
+@lru_cache(4096)
 def _is_not_installed(path: str) -> bool:
     """Some other environment may hold it, or a folder such as ``pip install --target`` fills."""
     file = Path(path)
@@ -150,7 +152,7 @@ def _is_not_installed(path: str) -> bool:
     return not any(file in _installed_in(folder) for folder in file.parents)
 
 
-@cache
+@lru_cache(4096)
 def _installed_in(folder: Path) -> set[Path]:
     with suppress(OSError, ValueError):
         found = map(Distribution.at, folder.glob("*.dist-info"))

@@ -20,6 +20,7 @@ from gridsieve.plugins.copy import Copy
 from gridsieve.scenario.place import absolute
 
 _plain_open = io.open
+_BEFORE_OPENER = 5  # the arguments of `open` between that and the mode
 _NEW_FILE_MODE = 0o666
 
 
@@ -40,7 +41,8 @@ def enter(copy: Copy | None, seed: int, out: Path | None = None, is_trial: bool 
     if copy is None:
         return
     if current is None:
-        builtins.open = io.open = _io.open = _open
+        # Like the functions that they replace, these do not become methods in a class.
+        builtins.open = io.open = _io.open = staticmethod(_open)
         os.rename, os.replace = _noting(os.rename), _noting(os.replace)
         sys.dont_write_bytecode = True  # it would be taken for that of an edited original
     folder = os.path.join(os.path.abspath(out or copy.root), "")
@@ -78,7 +80,8 @@ def read(file: str) -> bytes:
 
 @wraps(_plain_open)
 def _open(file: Any, mode: str = "r", *more: Any, **given: Any) -> Any:
-    if current and not given.get("opener") and (path := _users_path(current, file)):
+    has_opener = given.get("opener") or len(more) > _BEFORE_OPENER
+    if current and not has_opener and (path := _users_path(current, file)):
         if {*"wax+"}.isdisjoint(mode):
             given["opener"] = _reader(current.copy, path)
         else:
@@ -125,4 +128,4 @@ def _noting(move: Callable[..., None]) -> Callable[..., None]:
             current.copy.note_output(path)
         move(src, dst, **folders)
 
-    return noted
+    return staticmethod(noted)

@@ -19,7 +19,7 @@ from types import SimpleNamespace
 from typing import Any, ParamSpec, TypeVar
 
 from gridsieve.scenario import classes
-from gridsieve.system import processes, temporary
+from gridsieve.system import logs, processes, temporary
 from gridsieve.system.children import Child, Ended, flush_output, portable
 
 Given = ParamSpec("Given")
@@ -66,7 +66,9 @@ def _delegate(work: Callable[..., object], callbacks: dict[str, Any]) -> Any:
     methods = {key: _methods(one) for key, one in callbacks.items()}
     serve = partial(_serve, work, methods, temporary.root())
     failures: list[BaseException] = []  # of the callbacks
-    with Child(serve, fresh=_can_travel(work)) as deputy, _passing_signals(deputy):
+    if not (is_fresh := _can_travel(work)):
+        logs.flush(logs.plain())  # so that a class's lines come after the caller's
+    with Child(serve, fresh=is_fresh) as deputy, _passing_signals(deputy):
         while (message := deputy.receive())[0] == "call":
             _, key, name, arguments = message
             try:
@@ -127,6 +129,7 @@ def _serve(
     global forks_itself
     forks_itself = True
     temporary.take_root(root)
+    logs.take_over()
     turn = threading.Lock()
 
     def call_back(key: str, name: str, *arguments: object) -> None:

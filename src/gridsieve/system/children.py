@@ -13,23 +13,20 @@ import subprocess
 import sys
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
-from io import IOBase
 from multiprocessing.connection import Connection, wait
 from multiprocessing.context import ForkProcess
-from typing import Any, Self, TextIO, TypeVar
-from weakref import WeakSet
+from typing import Any, Self, TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.system import bystanders, threads
+from gridsieve.system import bystanders, logs, threads
 from gridsieve.system.processes import claim_interpreter, environment, import_path, python
 
 Result = TypeVar("Result")
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-LOGS: WeakSet[IOBase] = WeakSet()  # a fork ends without closing the files of any module
 _TERMINAL_SIGNALS = signal.SIGHUP, signal.SIGINT
 _LOOK_S = 0.2  # for a death that no end of a pipe tells of, as another fork may hold that end
 
@@ -251,18 +248,9 @@ def forking() -> Iterator[None]:
 
 
 def flush_output() -> None:
-    """Write out what Python and native code have printed, also to `LOGS`."""
-    _flush([sys.stdout, sys.stderr, *LOGS])
+    """Write out what Python and native code have printed, also to their logs."""
+    logs.flush([sys.stdout, sys.stderr, *logs.FLUSHED])
     ctypes.CDLL(None).fflush(None)
-
-
-def _flush(streams: Iterable[IOBase | TextIO]) -> None:
-    for stream in list(streams):
-        with suppress(OSError, ValueError, AttributeError):
-            stream.flush()
-
-
-os.register_at_fork(before=partial(_flush, LOGS))  # another thread may have written since
 
 
 def ending(status: int | None) -> str:
