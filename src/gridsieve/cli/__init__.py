@@ -92,4 +92,7 @@ def main() -> None:
     atexit.register(_keep_status)  # now, so that it comes after all that could hang at the exit
     terminal.forgive_errors()
     processes.claim_interpreter()
-    gridsieve(prog_name="gridsieve")
+    try:
+        gridsieve(prog_name="gridsieve")
+    finally:
+        exec("")  # or Python dies of SIGINT if the last string that it ran was interrupted
