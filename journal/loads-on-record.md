@@ -21,6 +21,8 @@ It records what the plant *adds*, which is exactly 0 for most, and packs to noth
 A capacitor cannot carry a current for 10 rounds without moving its voltage, and a load can. That tells a forgotten load from ringing, but only 10 rounds late, and `agreement` fails in the step's first round.
 So a new extreme of the imbalance is doubted too, for 50 rounds. Ringing repeats its extremes, and is judged from then on. An untold load of 3 rounds, of 30 in 60 and of 300 each give status 3.
 
+A steady untold load is harmless until it is an overload, which would have excused `agreement`. So near a limit it casts the same doubt. I had overlooked that at first.
+
 What is left: an untold load that pulses faster than that is `broken`. The verdict names the current that it took for a capacitor's.
 
 ## The format

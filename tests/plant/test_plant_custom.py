@@ -398,3 +398,24 @@ def test_a_load_that_really_pulses_can_be_an_overload(tmp_path):
     verdict = gridsieve.run(scenario, tmp_path / "o", engine="virtual").verdict
     assert verdict.promises["agreement"] != "broken"
     assert {one.cause for one in verdict.incidents} == {"overload"}
+
+
+class Burdened(Batteries):
+    """It has a large, steady load that it does not return."""
+
+    def step(self, inputs):
+        own = np.zeros(len(inputs.load_a))
+        own[0] = self.setup.options["amperes"]
+        return super().step(inputs._replace(load_a=inputs.load_a + own))
+
+
+def test_a_steady_load_that_it_keeps_to_itself_matters_only_near_a_limit(tmp_path):
+    def run(amperes):
+        island = {"controllers": 4, "plant": Burdened, "plant_options": {"amperes": amperes}}
+        scenario = scenarios.from_dict({"rounds": 300, "island": [island]})
+        return gridsieve.run(scenario, tmp_path / str(amperes), engine="virtual").verdict
+
+    light, heavy = run(20), run(450)
+    assert light.status == light.promises["agreement"] == "held"
+    assert (heavy.promises["safe"], heavy.promises["agreement"]) == ("broken", "inconclusive")
+    assert "may lack its cause" in " ".join(heavy.notes)

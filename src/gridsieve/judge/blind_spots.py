@@ -14,7 +14,7 @@ from gridsieve.scenario.model import Scenario
 
 _IMBALANCE = (
     "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
-    "current. If it is a load, the plant must return it as `own_load_a` or the like."
+    "current. If it is a load, an incident may lack its cause: return it as `own_load_a`."
 )
 _RIG_LOADS = (
     "In {} quiet rounds, the readings of {} moved as if a load had, which widened `agreement`. "

@@ -46,6 +46,9 @@ class CustomLoads(Loads):
         super().__init__(grid, now)
         self.imbalance = _imbalance(settings, grid, now, true)
         self.unsure = _may_have_moved(grid, self.imbalance, _bridged(true.voltage))
+        drawn, unsure = self.imbalance
+        one_way = [windows.streak(side * drawn > CALM + unsure) > TIMELY for side in (1, -1)]
+        self.incomplete = np.asarray(np.any(one_way, axis=(0, 2)))
 
     def stir_in(self, sections: Sections) -> Array:
         if not sections.split.any():

@@ -7,6 +7,7 @@ import numpy as np
 
 from gridsieve.judge import assumptions, readings, windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.grid import LOADING
 from gridsieve.judge.load_flow import SectionFlow, flows, near_a_limit
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.scorecard import Describe, Exceptions, finite
@@ -218,14 +219,22 @@ class Agreement(Check):
         if worst >= 0:
             self.worst[figure] = finite(worst)
         widened = _widened(chunk, limit), "pu"
-        doubts = (SLOW_WAY, self._steering.held_up), (UNTOLD_LOAD, chunk.loads.unsure)
-        exceptions = chain(exceptions, doubts)
+        exceptions = chain(exceptions, self._doubts(chunk))
         self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
         tested = assumptions.inside(chunk, self.promise) & (
             chunk.sections.of_nodes(chunk.stir) <= CALM
         )
         self.scorecard.exercised |= bool((tested & (judged >= 0))[chunk.new].any())
+
+    def _doubts(self, chunk: Chunk) -> Exceptions:
+        yield SLOW_WAY, self._steering.held_up
+        yield UNTOLD_LOAD, chunk.loads.unsure
+        # A steady load matters only if it may be the overload that would have been an excuse.
+        limits = self.setting.case.settings.limits.voltage
+        pressed = (near_a_limit(chunk.bus_voltage, limits) & ~chunk.sections.dead).any(axis=1)
+        pressed |= (np.abs(chunk.share) > LOADING).any(axis=1)
+        yield UNTOLD_LOAD, chunk.loads.incomplete & pressed
 
     def _trust(self, chunk: Chunk) -> None:
         graph, quiet = self.graph, chunk.quiet[:, None]
