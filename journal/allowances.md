@@ -7,7 +7,7 @@
 | A mended node's range has its own readings. | It did not say `sensor_fault` as it took them. | `keeps_a_broken_reading` |
 | `faulty` beside a compromised node is not laid to lateness. | The marked node was not `ok`. I first asked for `sensor_fault`, which `joining` hides. The verdict lists it as `misled`. | `blames_a_delay_beside_liars` |
 | A live neighbor has 20 more rounds to hear of an isolation. | It is on another host, or one of the two skipped them. | `hands_nothing_back` |
-| A mark across a perfect link is not laid to lateness. | The run is virtual. Any real link can be late. | `blames_a_delay_too_small_to_measure` |
+| A mark across a perfect link is not laid to lateness. | Both ends are on one host, and the marked node skipped no round. I first counted every link of a live run, which made the two engines differ for no reason. | `blames_a_delay_too_small_to_measure` |
 | A commit's value is not checked after a pause or on a slow disk. | Rows are lost. Otherwise it must be a setpoint from since the commit before. | a wrong commit at a node that is mostly paused |
 | `hold` waits for a slow disk. | Three syncs have not yet passed. | a node that gives up after a refused write |
 

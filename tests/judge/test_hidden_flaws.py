@@ -105,7 +105,9 @@ def blames_a_delay_beside_liars(out, hidden):
 
 def blames_a_delay_too_small_to_measure(out, hidden):
     run = calm(out, event(0, "link", "i/1", delay_ms=50), rounds=260, control={"policy": Harsh})
-    run.info(engine="live")
+    others = [f"i/{at}" for at in range(8) if at != 1]
+    hosts = [{"name": "a", "nodes": others, "islands": ["i"]}, {"name": "b", "nodes": ["i/1"]}]
+    run.info(engine="live", hosts=hosts)
     if hidden:
         run.forget(0)
     return run

@@ -303,7 +303,7 @@ def stale(isle: Island) -> Iterator[str]:
             mark in ("suspect", "faulty")
             and isle.honest[r, i]
             and innocent[r, j]
-            and (rough[r, j, i] or switched[r] or not isle.folder.virtual)
+            and (rough[r, j, i] or switched[r])
         ):
             silent = not heard[r, j, i] and isle.running[max(r - 10, 0) : r + 1, i].all()
             groundless = clean[r] or (not misled[r] and mark == "faulty")

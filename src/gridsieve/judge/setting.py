@@ -22,6 +22,9 @@ class Setting:
         self.case = case
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
+        homes = {node: at for at, host in enumerate(case.run.hosts) for node in host.nodes}
+        home = np.array([homes.get(name, -1) for name in self.graph.names])
+        self.between_hosts = (home[self.graph.observer] != home[self.graph.subject]) & case.live
         self.start_up = START_UP * case.live
         kinds = ((hit.start, hit.event.kind) for hit in case.hits)
         attacks = (start for start, kind in kinds if kind.compromises or kind.attacks)
@@ -53,10 +56,6 @@ class Setting:
             for hit in self.case.hits
             if hit.event.do in kinds and hit.node in index
         ]
-
-    def is_between_hosts(self, edge: int) -> bool:
-        ends = set(self.graph.ends(edge))
-        return any(len(ends.intersection(host.nodes)) == 1 for host in self.case.run.hosts)
 
     def culprit(self, bus: str, round: int) -> str:
         """The nearest node that was lately hijacked or, failing that, had a broken sensor."""

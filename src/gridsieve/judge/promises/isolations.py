@@ -241,7 +241,7 @@ class Isolations(Progressing):
         setting, ends = self._setting, (self._graph.observer[link], self._graph.subject[link])
         last = spell.start + delivery + setting.start_up
         on_record = joined[self._timeline.during(spell.start, spell.start + delivery)].all()
-        on_record &= last <= spell.start + HANDED_BACK and not setting.is_between_hosts(link)
+        on_record &= last <= spell.start + HANDED_BACK and not setting.between_hosts[link]
         if not on_record:
             return setting.start_up
         skipped = sum(node in ends and spell.start <= at <= last for at, node in self._skips)

@@ -147,8 +147,9 @@ class Stale(Check):
         says_so = chunk.present & (chunk.status != OK)  # another status may hide `sensor_fault`
         misled = windows.lately(beset, TIMELY) & windows.lately(says_so, NOTICE)
         exceptions = [("misled", misled[:, graph.subject] & faulty & ~silent & ~clean[:, None])]
-        # A real link is late by a few rounds now and then, and nothing records that.
-        late = windows.lately(timeline.rough[chunk.stretch], NOTICE) | self.setting.case.live
+        # A real network is late by a few rounds now and then, and nothing records that.
+        rough = timeline.rough[chunk.stretch] | self.setting.between_hosts
+        late = windows.lately(rough | ~chunk.present[:, graph.subject], NOTICE)
         # A mark that had a ground when it was given must go once that is long over.
         kept = doubted & unexplained & clean[:, None] & chunk.active[:, graph.observer]
         closed = chunk.stated.line_closed
