@@ -11,6 +11,8 @@
 | A commit's value is not checked after a pause or on a slow disk. | Rows are lost. Otherwise it must be a setpoint from since the commit before. | a wrong commit at a node that is mostly paused |
 | `hold` waits for a slow disk. | Three syncs have not yet passed. | a node that gives up after a refused write |
 
+The stock controller then ran 1,400 seeds of the draws in `experiments/stricter_judges.py` that aim at these, judged by both judges. One broke anew, at a joining meter, which led to the second row's present form.
+
 The others are deadlines and assumptions of the promises as stated, and any deadline hides a smaller delay. For each, a test now finds the figure or the assumption in the verdict that shows it.
 
 ## Where two worlds leave the same records

@@ -1,5 +1,7 @@
 """The verdict on an island that open lines have split."""
 
+from itertools import count
+
 import pytest
 from judge_rigs import broken, calm, event
 from judge_spoiling import fails, holds, rows
@@ -8,9 +10,11 @@ from judge_streaming import streamed
 from examples.batteries import Batteries
 from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
-from gridsieve.tools import summary
+from gridsieve.tools import fuzz, summary
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.explain import explain
+from gridsieve.tools.fuzz.splits import add_splits
+from gridsieve.tools.scratch import scratch_run
 
 PORT, STBD = ["i/a", "i/b", "i/c"], ["i/d", "i/e", "i/f"]
 TIE = {"at": 220, "until": 700, "do": "line", "lines": [["i/port", "i/stbd"]]}
@@ -228,3 +232,20 @@ def test_a_moving_load_excuses_only_its_own_section(tmp_path, plant):
     for node, is_broken in (("i/f", False), ("i/b", True)):
         run.set("plant", rows(node, 650), share=lambda old: old + 0.06)
         assert (run.judge().promises["agreement"] != "held") == is_broken
+
+
+@pytest.mark.parametrize("first", range(0, 400, 100))
+def test_a_drawn_split_is_judged_alike_as_it_runs_and_afterwards(tmp_path, first):
+    small = (one for one in map(fuzz.generate, count(first)) if one.islands[0].size <= 10)
+    scratch_run(add_splits(next(small)), tmp_path)
+    (case,) = Archive(tmp_path).cases([])
+    assert streamed(case, 97) == judge_island(case)
+
+
+def test_a_budget_of_disk_leaves_a_dead_section_named(tmp_path):
+    tables = {"rounds": 6000, "isle": ship(), "disk_budget_gb": 1e-4}
+    verdict = calm(tmp_path / "run", HUT | {"until": 5500}, **tables).judge()
+    ((split, dead),) = verdict.dead_sections()
+    assert verdict.verifiable < 1 and verdict.status == "held"
+    assert (split.round, split.until, dead.buses) == (220, 5500, ["i/hut"])
+    assert dead.unserved_kwh == pytest.approx(18 * 52.8 / 3600)

@@ -27,6 +27,10 @@ class Splits:
         lacking_kw = unserved_kw(chunk)
         known = np.asarray(chunk.bus_present[chunk.new].all(axis=1, keepdims=True))
         lacking = in_parts(np.zeros(labels.shape) if lacking_kw is None else lacking_kw, known)
+        # What a dead section lacks is known without its rows, since it is all of its loads.
+        thinned = self._setting.timeline.thinned[chunk.stretch[chunk.new], None]
+        loads_kw = np.sum([kw[chunk.new].clip(0) for kw in chunk.stated[:3]], axis=0)
+        lacking += in_parts(loads_kw, dead & thinned & ~known)
         changes = ((labels[1:] != labels[:-1]) | (dead[1:] != dead[:-1])).any(axis=1)
         for first, stop in pairwise([0, *(np.flatnonzero(changes) + 1).tolist(), len(labels)]):
             if not labels[first].any():
