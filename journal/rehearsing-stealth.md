@@ -37,6 +37,23 @@ That is at most 32 trials, and one that is noticed stops there. They run over 40
 
 An alarm counts only if it comes sooner than without the lie, as a detector may raise false ones.
 
+## What it gains
+
+Ten fresh seeds for each detector, on 5 to 7 nodes with 5% loss, with drawn variants and directions. I wrote the last three to meet the open cases. The lie is the median error of the share estimate, in the runs in which it went unnoticed.
+
+| detector | unnoticed, before | now | lie, before | now |
+|---|---|---|---|---|
+| `threshold` | 10 | 10 | 0.080 | 0.113 |
+| `screening` | 8 | 10 | 0.011 | **0.006** |
+| `observer` | 10 | 10 | 0.052 | 0.114 |
+| `trust` | 10 | 10 | 0.040 | 0.056 |
+| `examples/cusum.py` | 10 | 10 | 0.015 | 0.025 |
+| one that keeps its reference in `steer` | all ended with 3 | 10 | | 0.020 |
+| one with a fixed band | 1 | 10 | 0.236 | 0.028 |
+| one that divides by a spread over time | all ended with 3 | 10 | | 0.010 |
+
+On a crowded machine, a run of 560 rounds took 2 to 35 s, where it had taken 1 to 6.
+
 ## What it costs
 
 - The attacker now knows the loads and the weather, which [the threat model](../docs/threat-model.md) does not grant. For finding the worst that a detector accepts, a stronger attacker is the safe side.
