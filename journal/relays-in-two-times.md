@@ -33,4 +33,6 @@ kWh not served, on the virtual engine. The village has three batteries, PV and t
 
 No verdict on `safe` or `agreement` changed. Two cells still differ by over 10%, by 2.9 and 1.2 kWh. At 3600, the ten rounds before a relay opens stand for six minutes, in which a load of constant power is served at a low voltage. That explains the first. The second was not traced.
 
+Of 1,252 drawn runs, 183 had relays and a load that went unserved. Each was run at `compress` 1 and 900, with the same rounds and a battery of the same reach in rounds. `safe` broke only at 900 in one, and only at 1 in another. No other promise differed.
+
 The judge reads the relays' states from the `equipment` table, so stored runs keep their verdicts. `export` steps the plant again, and falls back on the recorded states.

@@ -16,7 +16,9 @@ Ohm's law on the recorded voltages cannot give it. They have steps of 4 mV at 1 
 So the current is what one side's converters gave beyond its loads. On a tie of 20 mΩ that agrees with the true ohms within 3%, with and without dynamics.
 It cannot be had if three sections close a loop in one round. Nor does it have the surge between the capacitors, which is over within a round: that needs the plant to record the peaks of its lines' currents.
 
-The lines' losses in the balance of energy are found in the same way. They match the true ohms to 0.001% of the energy without dynamics. With dynamics they were 0.3% off in a run with a collapse, presumably by the capacitors' charge.
+The lines' losses in the balance of energy are found in the same way. They match the true ohms to 0.001% of the energy without dynamics. With dynamics that failed: in 3 of 240 drawn runs the losses came out negative, by up to 4% of the energy, as the end of a round stands for all of it. There they now come from the stated ohms, and the rest is shown as unaccounted.
+
+In 480 drawn runs, half with dynamics, batteries, relays or mixed makes and half with splits, the live page named the same buses as the verdict, and the same reclosings as the report. The chart reached the verdict's extreme voltages in all but one, where it fell 0.002 short.
 
 ## `restore`
 

@@ -254,13 +254,14 @@ def test_the_balance_agrees_with_the_lines_the_charge_and_the_sun(tmp_path, dyna
         for line, ohm in zip(island.lines, true_ohms(built, island), strict=True)
     )
     came = found.pv_available + found.generated + found.imported + found.discharged
-    room = 5e-3 if dynamics else 1e-5  # the capacitors feed the load as the grid collapses
-    assert found.line_losses == pytest.approx(watts / 1000 * ROUND_HOURS, abs=room * came)
+    room = {"rel": built.sensors.line_error} if dynamics else {"abs": 1e-5 * came}
+    assert found.line_losses == pytest.approx(watts / 1000 * ROUND_HOURS, **room)
+    assert abs(found.unaccounted) <= (0.005 * came if dynamics else 0)
     assert found.pv_available == pytest.approx(sum(sun)) and found.pv_curtailed > 5
     assert found.charged - found.discharged == pytest.approx(
         40 * (energy.converters["i/a"].soc - 0.5), abs=0.01
     )
-    lost = found.pv_curtailed + found.battery_losses + found.line_losses
+    lost = found.pv_curtailed + found.battery_losses + found.line_losses + found.unaccounted
     assert came == pytest.approx(found.served + found.exported + found.charged + lost)
     assert min(found.exported, found.battery_losses, found.generated, *energy.unserved_kwh.values())
     assert "PV curtailed" in done.report().read_text()

@@ -284,7 +284,7 @@ def _serve(out: Path, engine: str, port: int, host_options: dict[str, Any]) -> "
         stop = terminal.command_line("stop", host_options["data"] or out.absolute())
         recovery = (
             "The other hosts may run on. To rejoin them, run the same command again.\n"
-            f"To end them, give this on one of them: {stop}\n{recovery}"
+            f"To end them, give this on one of them, with its own folder: {stop}\n{recovery}"
         )
     page = click.get_current_context().with_resource(watch.serving(out, port, recovery))
     terminal.note(f"Watch at {page.address}")

@@ -55,19 +55,27 @@ class EnergyMeter:
         now = equipped(chunk.stated, chunk.equipment) if chunk.equipment else chunk.stated
         net_kw = (chunk.bus_voltage * drawn(now, chunk.bus_voltage))[new]
         sun = chunk.stated.max_share[new, :count].clip(0, most_share(self._setting.case.settings))
+        voltage, (starts, ends) = chunk.bus_voltage[new], self._grid.ends
+        lost_kw = self._grid.flows(voltage, now.line_closed[new]) * (
+            voltage[:, starts] - voltage[:, ends]
+        )
         return {
+            "lost": lost_kw.sum(axis=1, keepdims=True),
             "served": net_kw.clip(0).sum(axis=1, keepdims=True),
             "generated": (-net_kw).clip(0).sum(axis=1, keepdims=True),
             "sun": sun * self._grid.rating_kw[:count],
         }
 
     def _balance(self, found: list[ConverterEnergy], sums: dict[str, list[float]]) -> Balance:
-        """The lines lose whatever the converters give beyond the buses' own loads."""
+        """Without dynamics, the lines lose just what the converters give beyond the buses' loads.
+        With them, only the stated ohms can tell."""
         kwh = dict.fromkeys(Balance.__struct_fields__, 0.0)
         kwh["served"], kwh["generated"] = sums["served"][0], sums["generated"][0]
-        kwh["line_losses"] = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
-        converters = self._setting.case.island.converters
-        for bus, one, sun in zip(converters, found, sums["sun"], strict=True):
+        island = self._setting.case.island
+        beyond = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
+        kwh["line_losses"] = sums["lost"][0] if island.dynamics else beyond
+        kwh["unaccounted"] = beyond - kwh["line_losses"]
+        for bus, one, sun in zip(island.converters, found, sums["sun"], strict=True):
             if bus.mppt:
                 kwh["pv_available"] += max(sun, one.net_kwh)
                 kwh["pv_curtailed"] += max(sun - one.net_kwh, 0.0)
@@ -120,7 +128,7 @@ class EnergyMeter:
         ]
         columns = map(summed, ("given", "taken", "off", "off_rounds"))
         rows = list(map(ConverterEnergy, *columns, *socs))
-        sums = {name: summed(name) for name in ("served", "generated", "sun")}
+        sums = {name: summed(name) for name in ("served", "generated", "lost", "sun")}
         unserved = zip(self._grid.names, summed("unserved", len(self._grid.names)), strict=True)
         return Energy(
             hours=summed("rounds")[0],

@@ -41,7 +41,8 @@ class Sections:
         """The same for a weighted mean, which is NaN without a weight."""
         weights = np.broadcast_to(weights, values.shape).astype(float)
         total = self.reduce(np.add, np.where(weights > 0, values * weights, 0.0), 0.0)
-        result: Array = total / self.reduce(np.add, weights, 0.0)
+        with np.errstate(invalid="ignore"):
+            result: Array = total / self.reduce(np.add, weights, 0.0)
         return result
 
     def of_nodes(self, values: Array) -> Array:

@@ -162,6 +162,7 @@ def balance(found: Balance) -> dict[str, dict[str, float]]:
             "stored in batteries": found.charged,
             "lost in batteries": found.battery_losses,
             "lost in lines": found.line_losses,
+            "unaccounted": found.unaccounted,
         },
     }
     return {side: {name: kwh for name, kwh in own.items() if kwh} for side, own in sides.items()}

@@ -8,6 +8,7 @@ from machine_share import LOOPBACKS, free_port
 from playwright.sync_api import expect
 from test_watch_live import FLEET, watched
 
+import gridsieve
 from gridsieve.engine.live import operator
 from gridsieve.scenario import read_resolved
 
@@ -206,3 +207,18 @@ def test_another_host_says_that_it_serves_no_page(shell, monkeypatch):
     hosts = "--hosts", ",".join(LOOPBACKS), "--port", free_port(), "--host-index", 1, "--wait", 1
     with shell.start("run", "small.toml", "--out", "r", "--watch", *hosts) as process:
         assert "Only host 0 serves the page" in process.communicate()[1]
+
+
+def test_a_trip_for_ever_is_restored_from_the_page(shell, tabs):
+    with watched(shell) as (process, address):
+        page = opened(tabs, address)
+        page.locator("[name=seconds]").fill("")
+        for button in ("Trip", "Restore"):
+            page.get_by_role("button", name=button).click()
+            expect(page.locator("#feed")).to_contain_text(button.lower())
+        operator.stop(shell.folder / "r")
+        process.wait(60)
+    run = gridsieve.open_run(shell.folder / "r")
+    trip, order = run.scenario.events
+    share = run.frame("plant").query("node == 'i-0/2'").set_index("round").share
+    assert share[trip.at - 1] > 0 == share[order.at - 1] < share.iloc[-1]
