@@ -53,7 +53,7 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
             try:
                 found = helper.call(_size_all, jobs, cores)
             except Ended as ended:
-                words = f"the rehearsal of stealth {ended.how}: a plug-in has crashed or hung"
+                words = f"a plug-in crashed or hung in the rehearsal of stealth, which {ended.how}"
                 raise SimulatorError(words) from None
     events = [
         _without_sizes(event) if number >= since else event
