@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from gridsieve.control.wire.frame import Frame
 from gridsieve.engine.node.taping import NodeTape, PlantTape
-from gridsieve.records import tape
+from gridsieve.records import opcodes, tape
 
 SLOTS = 32
 
@@ -106,14 +106,14 @@ def test_each_look_at_the_disk_keeps_its_moment():
     own.end()
     own.poll(5, None)
     own.poll(5, True)
-    met = tape.Round(5, 5, 1, [], ([tape.FAILED], [tape.BUSY]), {0: 2})
+    met = tape.Round(5, 5, 1, [], ([opcodes.FAILED], [opcodes.BUSY]), {0: 2})
     assert ring.items() == [met, tape.Confirmed(5)]
 
 
 def test_a_plant_notes_the_last_command_that_had_a_setpoint():
     ring = Ring()
     own = PlantTape(3, ring.views)
-    own.add(tape.operation(tape.SKIP, 40))
+    own.add(tape.operation(opcodes.SKIP, 40))
     for index, age, is_empty in [(0, 2, False), (0, 1, False), (0, 0, True), (1, 0, True)]:
         own.follow(index, age, is_empty)
     own.step()

@@ -13,11 +13,14 @@ class Copier:
     def __call__(self) -> None: ...
 
 def copy(target: memoryview[Any], source: memoryview[Any], /) -> None: ...
-def append(ring: memoryview[Any], count: memoryview[Any], /, *parts: bytes | memoryview) -> None:
+def append(
+    ring: memoryview[Any], count: memoryview[Any], /, *parts: bytes | memoryview | int
+) -> None:
     """Write on from ``count`` bytes, modulo the ring's size, and only then raise that count.
 
     A second cell may have the count up to which all is read. If the two are equal, this starts
     over at the ring's first byte, and flips the count's ``LAP`` bit.
+    A number after the parts is the most bytes to take of each.
     """
 
 def pack_objects() -> None:

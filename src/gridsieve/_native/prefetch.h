@@ -6,7 +6,7 @@ enum { STACK_ABOVE = 11, STACK_BELOW = 25 }; /* lines: of the loop, and of a rou
 typedef struct { uintptr_t start; uint64_t lines; } Page;
 
 static struct {
-    const char *ring_end; /* after the last append */
+    const char *ring_ends[2]; /* after the last appends: of a row, and of the tape */
     int count;
     Page pages[MOST_PAGES];
 } expected;
@@ -18,7 +18,8 @@ static inline __attribute__((always_inline)) void fetch_row(const void *start, i
 static inline void fetch_lines(void) {
     fetch_row(__builtin_frame_address(0), -STACK_BELOW, STACK_ABOVE);
     fetch_row(expected.pages, 1, expected.count * sizeof(Page) / LINE + 1);
-    fetch_row(expected.ring_end, 0, 2);
+    fetch_row(expected.ring_ends[0], 0, 2);
+    fetch_row(expected.ring_ends[1], 0, 1);
     for (const Page *page = expected.pages; page < expected.pages + expected.count; page++)
         for (uint64_t lines = page->lines; lines; lines &= lines - 1)
             __builtin_prefetch((char *)page->start + LINE * __builtin_ctzll(lines));

@@ -1,16 +1,6 @@
 """The tape: the few facts of a live run that timing decided. All else can be computed again.
 
-Each controller and each plant writes a stream of operations. Most are one byte:
-
-    0 to 191    a datagram was handed over: 8 times its link's slot, plus by how many rounds it was
-                sent after the last one on that link. With 0, it is the next of that one's round.
-    192 to 199  the next round begins, on a sample of this age. 7 means that no new one had come.
-    200 to 207  from now on, its stride is so much over 1
-    208 to 213  what a look at the disk found: ``BUSY``, ``SYNCED`` or ``FAILED``. The first three
-                are for the beginning of a round, and the others for its end.
-
-The rest have operands, which ``OPERANDS`` gives. Each start sets the round with a ``SKIP``.
-A controller process imports this module, so it loads neither NumPy nor PyArrow.
+opcodes.py has its bytes. A controller process imports this, so it loads neither NumPy nor PyArrow.
 """
 
 import struct
@@ -21,38 +11,19 @@ from typing import Annotated, Any, Final, NamedTuple
 import msgspec
 from msgspec import Meta, Struct
 
+from gridsieve.records import opcodes as op
 from gridsieve.scenario.model import Event
 
-SHORT_SLOTS: Final = 24
-LINK_CODES: Final = 8
-ROUND: Final = 192
-NO_NEW_SAMPLE: Final = 7
-STRIDE: Final = 200
-MOST_STRIDE: Final = 8
-POLL: Final = 208
-BUSY: Final = 0
-SYNCED: Final = 1
-FAILED: Final = 2
-AT_THE_END: Final = 3
-DATAGRAM: Final = 216  # any that one byte cannot name: slot, round and place
-STRAY: Final = 217  # a datagram that no neighbor sent, with the sender that it claims or -1
-SKIP: Final = 218  # to this round
-OLD_SAMPLE: Final = 219  # this round's is of that round
-CONFIRMED: Final = 220  # between two rounds, a write was seen to end: the round that it counts for
-SENT: Final = 221  # for a slot, how many datagrams left in this round. Only malware needs it.
-FOLLOWED: Final = 222  # a plant's next round: for each node, the age of its command in a byte
-NO_COMMAND: Final = 255
-RECORD: Final = 223  # so many bytes of MessagePack
 _MOST_HEARD: Final = 1 << 20
 
 OPERANDS: Final = {
-    DATAGRAM: struct.Struct("<BIH"),
-    STRAY: struct.Struct("<i"),
-    SKIP: struct.Struct("<I"),
-    OLD_SAMPLE: struct.Struct("<I"),
-    CONFIRMED: struct.Struct("<i"),
-    SENT: struct.Struct("<BH"),
-    RECORD: struct.Struct("<I"),
+    op.DATAGRAM: struct.Struct("<BIH"),
+    op.STRAY: struct.Struct("<i"),
+    op.SKIP: struct.Struct("<I"),
+    op.OLD_SAMPLE: struct.Struct("<I"),
+    op.CONFIRMED: struct.Struct("<i"),
+    op.SENT: struct.Struct("<BH"),
+    op.RECORD: struct.Struct("<I"),
 }
 
 
@@ -130,7 +101,7 @@ def operation(code: int, *operands: int) -> bytes:
 
 def record(item: Boot | PlantBoot | Order) -> bytes:
     data = msgspec.msgpack.encode(item)
-    return operation(RECORD, len(data)) + data
+    return operation(op.RECORD, len(data)) + data
 
 
 def decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
@@ -147,26 +118,26 @@ def _decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
     for code, operands in (one for block in blocks for one in _operations(block, nodes)):
         if len(current.heard) > _MOST_HEARD:
             raise ValueError("a round has more datagrams than any socket holds")
-        if code < ROUND:
-            slot, rounds = divmod(code, LINK_CODES)
+        if code < op.ROUND:
+            slot, rounds = divmod(code, op.LINK_CODES)
             _, sent, place = last[slot]
             last[slot] = name = Name(slot, sent + rounds, 0 if rounds else place + 1)
             current.heard.append(name)
-        elif POLL <= code < POLL + 2 * AT_THE_END:
-            moment, result = divmod(code - POLL, AT_THE_END)
+        elif op.POLL <= code < op.POLL + 2 * op.AT_THE_END:
+            moment, result = divmod(code - op.POLL, op.AT_THE_END)
             current.polls[moment].append(result)
-        elif STRIDE <= code < POLL:
-            stride = code - STRIDE + 1
-        elif code == DATAGRAM:
+        elif op.STRIDE <= code < op.POLL:
+            stride = code - op.STRIDE + 1
+        elif code == op.DATAGRAM:
             last[operands[0]] = name = Name(*operands)
             current.heard.append(name)
-        elif code == STRAY:
+        elif code == op.STRAY:
             current.heard.append(Name(-1, current.round, *operands))
-        elif code == OLD_SAMPLE:
+        elif code == op.OLD_SAMPLE:
             (current.sample,) = operands
-        elif code == SENT:
+        elif code == op.SENT:
             current.sent[operands[0]] = operands[1]
-        elif code == SKIP:
+        elif code == op.SKIP:
             (following,) = operands
         else:
             if current is not outside:
@@ -174,14 +145,14 @@ def _decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
             elif outside != Round(-1, None, 1):
                 raise ValueError("an operation lies outside any round")
             current = outside
-            if code < STRIDE:
-                age = code - ROUND
-                sample = None if age == NO_NEW_SAMPLE else following - age
+            if code < op.STRIDE:
+                age = code - op.ROUND
+                sample = None if age == op.NO_NEW_SAMPLE else following - age
                 current, following = Round(following, sample, stride), following + 1
-            elif code == FOLLOWED:
+            elif code == op.FOLLOWED:
                 yield PlantRound(following, *operands)
                 following += 1
-            elif code == CONFIRMED:
+            elif code == op.CONFIRMED:
                 yield Confirmed(*operands)
             else:
                 yield (item := _RECORDS.decode(*operands))
@@ -195,13 +166,13 @@ def _operations(block: bytes, nodes: int) -> Iterator[tuple[int, tuple[Any, ...]
     at = 0
     while at < len(block):
         code, at = block[at], at + 1
-        if code < POLL + 2 * AT_THE_END:
+        if code < op.POLL + 2 * op.AT_THE_END:
             yield code, ()
-        elif code == FOLLOWED:
+        elif code == op.FOLLOWED:
             yield code, struct.unpack_from(f"{nodes}s", block, at)
             at += nodes
         else:
             operands, at = OPERANDS[code].unpack_from(block, at), at + OPERANDS[code].size
-            if code == RECORD:
+            if code == op.RECORD:
                 operands, at = struct.unpack_from(f"{operands[0]}s", block, at), at + operands[0]
             yield code, operands

@@ -1,4 +1,4 @@
-"""A live controller's and a live plant's side of the tape. records/tape.py has the codes.
+"""A live controller's and a live plant's side of the tape. records/opcodes.py has the codes.
 
 A datagram may lie about its sender and its round. So the engine ends each with a stamp that names
 it, and takes that off again before malware or a controller sees it.
@@ -17,6 +17,7 @@ from gridsieve.control.message import MOST_NEIGHBORS
 from gridsieve.control.wire.frame import WORD_BYTES, Frame
 from gridsieve.control.wire.packet import sender_in
 from gridsieve.engine.node.receipts import Receipts
+from gridsieve.records import opcodes as op
 from gridsieve.records import tape
 from gridsieve.records.raw import CLOCK_SKEW_ROUNDS
 
@@ -30,25 +31,6 @@ _PLACE_MASK: Final = (1 << _PLACE_BITS) - 1
 _WAITING_BYTES: Final = 48
 _UNHEARD: Final = -(1 << 40)
 _append: Final = memory.append
-
-# Compiled code inlines only the constants of compiled modules.
-_SHORT_SLOTS: Final[i64] = tape.SHORT_SLOTS
-_LINK_CODES: Final[i64] = tape.LINK_CODES
-_ROUND: Final[i64] = tape.ROUND
-_NO_NEW_SAMPLE: Final[i64] = tape.NO_NEW_SAMPLE
-_STRIDE: Final[i64] = tape.STRIDE
-_MOST_STRIDE: Final[i64] = tape.MOST_STRIDE
-_POLL: Final[i64] = tape.POLL
-_BUSY: Final[i64] = tape.BUSY
-_SYNCED: Final[i64] = tape.SYNCED
-_FAILED: Final[i64] = tape.FAILED
-_AT_THE_END: Final[i64] = tape.AT_THE_END
-_DATAGRAM: Final[i64] = tape.DATAGRAM
-_SKIP: Final[i64] = tape.SKIP
-_CONFIRMED: Final[i64] = tape.CONFIRMED
-_SENT: Final[i64] = tape.SENT
-_FOLLOWED: Final[i64] = tape.FOLLOWED
-_NO_COMMAND: Final[i64] = tape.NO_COMMAND
 
 
 def _nowhere() -> tuple[Any, Any]:
@@ -74,8 +56,7 @@ class NodeTape:
         self._places = vec[i64]([0] * len(far_ends))  # of the next to be sent in this round
         self._last = vec[i64]([_UNHEARD] * len(far_ends))  # the round and place last heard
         self._waiting = vec[u8]([0] * _WAITING_BYTES)
-        whole = memoryview(self._waiting)
-        self._heads: tuple[Any, ...] = tuple([whole[:size] for size in range(_WAITING_BYTES + 1)])
+        self._view = memoryview(self._waiting)
         self._size: i64 = 0
         self._following: i64 = -1
         self._sample: i64 = -1
@@ -93,22 +74,27 @@ class NodeTape:
 
     def flush(self) -> None:
         if self._size:
-            _append(self._ring, self._count, self._heads[self._size])
+            _append(self._ring, self._count, self._view, int(self._size))
             self._size = 0
 
     def begin(self, round: i64, sample: i64, stride: i64) -> None:
         """``sample`` is the round of the newest, or -1."""
         if round != self._following:
-            self._put(_SKIP, 1)
+            self._put(op.SKIP, 1)
             self._put(round, 4)
-        stride = min(stride, _MOST_STRIDE)
+        stride = min(stride, i64(op.MOST_STRIDE))
         if stride != self._stride:
-            self._put(_STRIDE + stride - 1, 1)
+            self._put(op.STRIDE + stride - 1, 1)
         is_new, age = sample >= 0 and sample != self._sample, round - sample
-        self._put(_ROUND + (age if is_new and age < _NO_NEW_SAMPLE else _NO_NEW_SAMPLE), 1)
-        if is_new and age >= _NO_NEW_SAMPLE:
-            self.add(tape.operation(tape.OLD_SAMPLE, sample))
-        self._following, self._sample, self._stride, self._polls = round + 1, sample, stride, _POLL
+        self._put(op.ROUND + (age if is_new and age < op.NO_NEW_SAMPLE else op.NO_NEW_SAMPLE), 1)
+        if is_new and age >= op.NO_NEW_SAMPLE:
+            self.add(tape.operation(op.OLD_SAMPLE, sample))
+        self._following, self._sample, self._stride, self._polls = (
+            round + 1,
+            sample,
+            stride,
+            op.POLL,
+        )
 
     def hear(self, frame: Frame) -> bool:
         """Take the stamp off a datagram, and say whether to hand that over.
@@ -127,7 +113,7 @@ class NodeTape:
         name = i64(stamp) if 0.0 <= stamp < _STAMP else i64(_SLOT_MASK)
         slot = name & _SLOT_MASK
         if slot >= len(self._last):
-            self.add(tape.operation(tape.STRAY, sender_in(frame)))
+            self.add(tape.operation(op.STRAY, sender_in(frame)))
             return True
         sent = name >> _SLOT_BITS >> _PLACE_BITS
         if sent >= self._following + CLOCK_SKEW_ROUNDS:
@@ -144,10 +130,10 @@ class NodeTape:
         rounds = (sent >> _PLACE_BITS) - (last >> _PLACE_BITS)
         follows = sent == last + 1 if rounds == 0 else sent & _PLACE_MASK == 0
         self._make_room()
-        if follows and 0 <= rounds < _LINK_CODES and slot < _SHORT_SLOTS:
-            self._put(slot * _LINK_CODES + rounds, 1)
+        if follows and 0 <= rounds < op.LINK_CODES and slot < op.SHORT_SLOTS:
+            self._put(slot * op.LINK_CODES + rounds, 1)
         else:
-            self._put(_DATAGRAM | slot << 8 | sent >> _PLACE_BITS << 16, 6)
+            self._put(op.DATAGRAM | slot << 8 | sent >> _PLACE_BITS << 16, 6)
             self._put(sent & _PLACE_MASK, 2)
 
     def stamp(
@@ -170,14 +156,14 @@ class NodeTape:
                 frame.words[0] = float(size + STAMP_BYTES)
             if tampered:
                 self._make_room()
-                self._put(_SENT | i64(at) << 8 | places[at] << 16, 4)
+                self._put(op.SENT | i64(at) << 8 | places[at] << 16, 4)
             if places[at]:
                 sent_to |= i64(1) << at
             places[at] = 0
         if self.receipts is not None:
             self.receipts.note(self._following - 1, sent_to)
         self.flush()
-        self._polls = _POLL + _AT_THE_END
+        self._polls = op.POLL + op.AT_THE_END
         return stamped
 
     def _next_stamp(self, slot: i64) -> float:
@@ -198,10 +184,10 @@ class NodeTape:
         """What the writer has answered, before the controller hears it."""
         if self._polls >= 0:
             self._put(
-                self._polls + (_BUSY if synced is None else _SYNCED if synced else _FAILED), 1
+                self._polls + (op.BUSY if synced is None else op.SYNCED if synced else op.FAILED), 1
             )
         elif synced is not None:
-            self._put(_CONFIRMED, 1)
+            self._put(op.CONFIRMED, 1)
             self._put(round, 4)
         self.flush()
 
@@ -222,8 +208,8 @@ class PlantTape:
 
     def __init__(self, nodes: int, ring: tuple[Any, Any] | None = None) -> None:
         self._ring, self._count = ring or _nowhere()
-        self._ages = vec[u8]([u8(_NO_COMMAND)] * (1 + nodes))
-        self._ages[0] = u8(_FOLLOWED)
+        self._ages = vec[u8]([u8(op.NO_COMMAND)] * (1 + nodes))
+        self._ages[0] = u8(op.FOLLOWED)
         self._view = memoryview(self._ages)
 
     def add(self, operation: bytes) -> None:
@@ -231,10 +217,10 @@ class PlantTape:
 
     def follow(self, index: i64, age: i64, is_empty: bool) -> None:
         """A command without a setpoint is noted too, as changed code may have given one."""
-        if not is_empty or i64(self._ages[1 + index]) == _NO_COMMAND:
+        if not is_empty or i64(self._ages[1 + index]) == op.NO_COMMAND:
             self._ages[1 + index] = u8(age)
 
     def step(self) -> None:
         _append(self._ring, self._count, self._view)
         for at in range(1, i64(len(self._ages))):
-            self._ages[at] = u8(_NO_COMMAND)
+            self._ages[at] = u8(op.NO_COMMAND)

@@ -13,7 +13,7 @@ from gridsieve.engine.node.drive import Call, Drive
 from gridsieve.engine.node.taping import NodeTape
 from gridsieve.errors import SimulatorError
 from gridsieve.faults.weather import rounds_of
-from gridsieve.records import store, tape
+from gridsieve.records import opcodes, store
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
@@ -149,7 +149,7 @@ class ReplayWriter(Writer):
             self.is_out, self._is_synced = self._written, not self._written
 
     def poll(self, round: int, deadline: float = 0.0) -> bool | None:
-        if (self.polls and self.polls.pop(0) == tape.BUSY) or round < self._due:
+        if (self.polls and self.polls.pop(0) == opcodes.BUSY) or round < self._due:
             return None
         self.sync()
         self.is_out = False

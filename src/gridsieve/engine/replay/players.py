@@ -24,7 +24,7 @@ from gridsieve.engine.replay.trace import Trace
 from gridsieve.engine.virtual.world import Station
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
-from gridsieve.records import rounding, store, tape
+from gridsieve.records import opcodes, rounding, store, tape
 from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
@@ -108,7 +108,7 @@ class PlantPlayer(Player):
 
     def _commands(self, item: tape.PlantRound) -> Iterator[tuple[NodePlayer, int]]:
         for node, age in zip(self._island.nodes, item.ages, strict=True):
-            if age != tape.NO_COMMAND:
+            if age != opcodes.NO_COMMAND:
                 yield node, item.round - age - 1
 
     def _play(self, start: Start, item: tape.Item) -> None:
@@ -232,7 +232,7 @@ class NodePlayer(Player):
                 self.trace.sample(self._sample)
         if self._is_last():  # so no write ends in it unless the tape says so
             for polls in met.polls:
-                polls.append(tape.BUSY)
+                polls.append(opcodes.BUSY)
         node.set_stride(met.stride)
         self._writer.polls = met.polls[0]
         node.begin(round, self._sample)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from gridsieve import plugins
 from gridsieve.engine.replay.original import Original
-from gridsieve.records import tape
+from gridsieve.records import opcodes, tape
 from gridsieve.records.segment import PLANT
 from gridsieve.runfolder import tapes
 from gridsieve.scenario.kinds import KINDS
@@ -77,7 +77,7 @@ def _of_node(found: Survey, recorded: tapes.Tape, place: int, neighbors: list[in
             case tape.Round() if has_booted and last < item.round < recorded.head.rounds:
                 last = item.round
                 _note_reads(found, item, neighbors)
-                if tape.SYNCED in item.polls[0] or tape.SYNCED in item.polls[1]:
+                if opcodes.SYNCED in item.polls[0] or opcodes.SYNCED in item.polls[1]:
                     synced = synced[1], last
             case tape.Boot():
                 has_booted = True

@@ -33,8 +33,9 @@ from gridsieve.engine.live.processes.worker import (
 from gridsieve.engine.node.taping import PlantTape
 from gridsieve.plant.grid import Plant
 from gridsieve.records import raw
+from gridsieve.records.opcodes import SKIP
 from gridsieve.records.segment import Rows
-from gridsieve.records.tape import SKIP, Order, PlantBoot, operation, record
+from gridsieve.records.tape import Order, PlantBoot, operation, record
 from gridsieve.scenario.model import Island, Scenario
 
 
