@@ -38,7 +38,7 @@ def stamped(slot, round, bodies, ring=True):
 
 ARRIVALS = st.tuples(
     st.sampled_from([0, 1, 23, 24, SLOTS - 1]),
-    st.integers(0, 12) | st.just(2**30),
+    st.integers(-5, 12) | st.just(2**30),  # its age
     st.integers(0, 2),
     st.binary(max_size=17),
 )
@@ -52,12 +52,13 @@ def test_each_round_is_read_as_it_was_met(rounds):
     ring, expected, newest = Ring(), [], -1
     own = NodeTape([0] * SLOTS, ring.views)
     for round, (_, age, stride, arrivals) in zip(
-        accumulate(one[0] for one in rounds), rounds, strict=True
+        (2**30 + at for at in accumulate(one[0] for one in rounds)), rounds, strict=True
     ):
         last, newest = newest, max(newest, round - age)
         own.begin(round, newest, stride)
         expected.append(tape.Round(round, None if newest == last else newest, stride))
-        for slot, sent, place, body in arrivals:
+        for slot, on_its_way, place, body in arrivals:
+            sent = round - on_its_way
             own.hear(landed := frame(stamped(slot, sent, [body] * 3)[place]))
             assert landed.dump() == body
             expected[-1].heard.append(tape.Name(slot, sent, place))
