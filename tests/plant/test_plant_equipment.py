@@ -9,6 +9,7 @@ from gridsieve.plant import Plant
 from gridsieve.plant.draws import true_ohms
 from gridsieve.records import raw
 from gridsieve.scenario.conditions import conditions
+from gridsieve.scenario.model import Line
 
 ROUND_HOURS = 0.01  # at this compression
 SHED = {"shed_below": 0.9, "shed_after_ms": 30, "reconnect_after_ms": 500}
@@ -212,6 +213,14 @@ def test_an_outage_costs_the_same_energy_at_any_compression(tmp_path, compress):
     verdict = run(outage(compress, 0.5), tmp_path).verdict
     assert verdict.islands[0].energy.unserved_kwh["i/x"] == pytest.approx(20, rel=0.1)
     assert verdict.promises["safe"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it opens in the run's time")
+def test_so_does_a_mild_sag_that_is_hardly_longer_than_its_relay_takes_to_open(tmp_path):
+    built = outage(3600, 0.25, {"at": 250, "until": 275, "do": "line", "lines": [["i/a", "i/x"]]})
+    built.islands[0].lines.append(Line(start="b", end="x", ohm=0.4))
+    unserved = run(built, tmp_path).verdict.islands[0].energy.unserved_kwh["i/x"]
+    assert unserved == pytest.approx(10, rel=0.1)
 
 
 def test_a_stated_wait_is_in_the_profiles_time_too(tmp_path):

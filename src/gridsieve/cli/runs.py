@@ -433,12 +433,21 @@ def _comparison(result: api.Run) -> str:
     fresh = msgspec.json.decode(msgspec.json.encode(result.verdict))
     if saved.get("format") != fresh["format"] and saved.get("promises") == fresh["promises"]:
         return "The saved summary.json has an older format, and the same verdict on each promise."
-    changed = [key for key, value in fresh.items() if saved.get(key, value) != value]
+    changed = [key for key, value in fresh.items() if _differs(saved.get(key, value), value)]
     if changed and result.verdict.verifiable < 1 and "promises" not in changed:
         return "The saved summary.json covers thinned rounds too, and agrees on each promise."
     if changed:
         return f"This differs from the saved summary.json in: {', '.join(changed)}."
     return "This matches the saved summary.json."
+
+
+def _differs(saved: object, fresh: object) -> bool:
+    """A figure that an earlier release did not give is no difference."""
+    if isinstance(saved, dict) and isinstance(fresh, dict):
+        return any(key not in fresh or _differs(value, fresh[key]) for key, value in saved.items())
+    if isinstance(saved, list) and isinstance(fresh, list) and len(saved) == len(fresh):
+        return any(map(_differs, saved, fresh))
+    return saved != fresh
 
 
 def _answer(result: api.Run, *closing: str) -> Answer:

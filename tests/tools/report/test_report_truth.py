@@ -1,6 +1,7 @@
 """The report says only what the tables and the verdict say."""
 
 import io
+import json
 import re
 import shutil
 from html import unescape
@@ -510,3 +511,15 @@ def test_a_phone_shows_the_break_at_once_and_the_whole_key(tmp_path, visit):
     assert box["y"] + box["height"] < 700
     drawn, room = (page.locator(part).bounding_box()["width"] for part in ("canvas", ".plots"))
     assert drawn <= room + 1
+
+
+def test_a_figure_that_the_saved_verdict_lacks_is_no_difference(attacked, shell):
+    path = copy(attacked, shell.folder) / "summary.json"
+    saved = json.loads(path.read_text())
+    for verdict in (saved, *saved["islands"]):
+        del verdict["harm"]["hijacked_share_max"]
+    path.write_text(json.dumps(saved))
+    assert "This matches the saved" in shell("verify", path.parent).stdout
+    saved["islands"][0]["harm"]["share_max"] = 9
+    path.write_text(json.dumps(saved))
+    assert "summary.json in: islands." in shell("verify", path.parent).stdout
