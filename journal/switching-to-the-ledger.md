@@ -21,11 +21,11 @@
 
 | | step | what goes |
 |---|---|---|
-| 1 | **An island goes on from its log, and its time stops meanwhile.** This needs no ledger, and can be tested on one machine. | The lag in `Past`, and `Startup._with_cells_lag` |
+| 1 | **An island goes on from its log, and its time stops meanwhile.** [That is done for one machine](resuming-on-one-machine.md). A host that is a cell by itself can do the same, once orders no longer name a round of the wall clock. | `Past.first_round` and `reached`, and `Startup._with_cells_lag` |
 | 2 | **A segment has all that a takeover needs.** It carries each store's changed pages, and now and then an island's whole state: stores, plant, orders and the judge's checkpoint. An event that fell into a gap runs late. | `saved.log_stores`, `AFTER_THE_END`, `Offered`, and most of `gathering/copies` |
 | 3 | **A host can start and stop one island.** Today one `ProcessGroup` has one clock, one first round and a fixed `Layout`. Make a group for each set of islands that begin together. Ports come from the owner, and no longer from `Terms`. | `Layout`'s dealing, for `ledger.placement` |
 | 4 | **Gathering goes by spans.** `History` is rebuilt on a list of each island's spans. `legacy` works those out for logs of formats 2 to 4, with today's rules. | `gathering/{stops,renumbering,unlisted}` move into `legacy` |
-| 5 | **One machine runs on a `FolderStore`** in its run folder. `HostLog` becomes the spool, and orders become entries. | `records/orders`' file, `live/orderbook`, the disks' part of `dispatcher` |
+| 5 | **One machine runs on a `FolderStore`** in its run folder. `HostLog` becomes the spool, and orders become entries. | `resume.json`, `records/orders`' file, `live/orderbook`, the disks' part of `dispatcher` |
 | 6 | **`--store`:** many hosts on a folder or a bucket. For one step, `--hosts` without it keeps the old protocol. | |
 | 7 | **`--hosts` runs on `HostsStore`.** The tests marked `LONG_OUTAGE` get their 0 back. | `cluster/{rollcall,meetings,joining,asking,handover,collector,relay,news,saved,backup,replication}`, `live/{peers,embargo,remote_judging}`, `gathering/{conclusion,losses}`, `Rival`, and half of `peer`, `commands`, `messages` and `server` |
 | 8 | **`--spread`:** a helper sends its records to the owner. Until then, step 7 must refuse nothing that works today, so land the two together. | The following of a cell's logs |

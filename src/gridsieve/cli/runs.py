@@ -73,6 +73,11 @@ class _Early:
     help="Stretch each live round X times, and wait for no controller.  [default: time waits]",
 )
 @click.option("--open-ended", is_flag=True, help="Run live until Ctrl-C or `gridsieve stop`.")
+@click.option(
+    "--resume",
+    is_flag=True,
+    help="Start the run, go on with it, or print its verdict. SIGTERM then only saves it.",
+)
 @click.option("--fail-fast", is_flag=True, help="End a live run at the first broken promise.")
 @click.option(
     "--disk-budget",
@@ -107,6 +112,7 @@ def run(
     slowdown: float | None,
     open_ended: bool,
     disk_budget: float | None,
+    resume: bool,
     fail_fast: bool,
     watch: bool,
     watch_port: int,
@@ -157,6 +163,7 @@ def run(
                 progress=bar,
                 source=source,
                 drive_rig=drive_rig,
+                resume=resume,
                 judging=judging,
                 verdicts=verdicts,
             )

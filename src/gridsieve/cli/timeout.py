@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import click
 
 from gridsieve.errors import InputError
+from gridsieve.system.interrupts import interrupt
 
 _LONGEST_S = 1e8
 
@@ -30,7 +31,7 @@ def deadline(seconds: float | None) -> Iterator[None]:
     def expire(*_: object) -> None:
         nonlocal expired
         expired = True
-        signal.raise_signal(signal.SIGTERM)
+        interrupt()
 
     signal.signal(signal.SIGALRM, expire)
     signal.setitimer(signal.ITIMER_REAL, seconds)

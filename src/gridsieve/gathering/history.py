@@ -335,6 +335,7 @@ class History:
         whole = {own.host for own in lasted if own.whole} - restarted
         informed = {own.host for own in lasted if own.whole or self._has_orders(own)} - restarted
         complete = bool(hosts) and whole == set(hosts)
+        is_resumed = len(start.hosts) == 1 and bool(restarted)  # so no one date fits its rounds
         complete &= not self._overruns  # the logs hold rows that the tables do not
         return RunInfo(
             engine=start.engine,
@@ -346,7 +347,7 @@ class History:
             cells=[] if virtual else cells,
             slow_code=paces.slow_code(seen),
             overruns=paces.overruns(seen),
-            started_unix=start.started_unix,
+            started_unix=None if is_resumed else start.started_unix,
             rounds_run=rounds,
             island_rounds={name: own for name, own in reached.items() if own < rounds},
             cpu_seconds=math.fsum(own.cpu_seconds for own in lives),

@@ -30,12 +30,15 @@ RECORDS = (
 LOGS = LOG_NAMES
 TABLED = "tabled"
 PART = "part.json"
+RESUME = "resume.json"
+SECRET = "secret"  # of a run that may be resumed, until it ends
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
 _KEPT = (
     LOGS,
     PART,
+    SECRET,
     OPENED,
     OUTPUTS,
     TABLED,
@@ -47,7 +50,7 @@ _KEPT = (
 REPORT = "report.html"
 SUMMARY = "summary.json"
 VERDICT = (SUMMARY, REPORT)
-_READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, "summary.json", "outside.toml")
+_READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, RESUME, "summary.json", "outside.toml")
 
 
 def matches(name: str, patterns: tuple[str, ...]) -> bool:

@@ -5,19 +5,20 @@ Only that engine is imported, and only once the input has passed.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec import json
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
 from gridsieve.records.info import RunInfo
-from gridsieve.runfolder import sizes
+from gridsieve.runfolder import names, sizes
 from gridsieve.runner.precheck import SIMULATE, precheck
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
@@ -45,6 +46,7 @@ def record(
     gathers: bool = True,
     drive_rig: bool = False,
     simulate_rig: bool = False,
+    resume: bool = False,
     judging: ExitStack | None = None,
     verdicts: Verdicts | None = None,
 ) -> None:
@@ -69,13 +71,19 @@ def record(
             "--fail-fast and --no-tables are for live runs, which are judged as they go"
         )
     live_here = engine == "live" and hosts is None
+    if resume and not live_here:
+        raise InputError("--resume is for live runs on one machine")
+    if resume and scenario.rig:
+        raise InputError("--resume: a rig does not stand still while the run is away")
     checked = replace(scenario, rig=None) if simulate_rig and engine == "virtual" else scenario
     with ExitStack() as exits:
         exits.enter_context(_fixed(scenario))
         precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
         _check_rig(checked, drive_rig)
         scenario = rehearsed(scenario, workers)
-        exits.enter_context(claim(scenario, out, engine, hosts, sync))
+        if not (resume and (out / names.RESUME).exists()):
+            more = _to_resume(scenario, slowdown) if resume else {}
+            exits.enter_context(claim(scenario, out, engine, hosts, sync, more))
         if engine == "virtual":
             from gridsieve.engine import virtual
 
@@ -86,7 +94,7 @@ def record(
         elif hosts is None:
             from gridsieve.engine.live import launcher
 
-            launcher.run(
+            (launcher.resume if resume else launcher.run)(
                 scenario,
                 out,
                 slowdown=slowdown,
@@ -159,13 +167,26 @@ def _check_room(scenario: Scenario, out: Path) -> None:
     limits.check(workers=0, descriptors=0, folder=out, disk_bytes=size)
 
 
+def _to_resume(scenario: Scenario, slowdown: float | None) -> dict[str, bytes]:
+    """The file with which the same command finds its run again."""
+    from gridsieve.engine.live.resuming import Saved, require_snapshots
+
+    require_snapshots(scenario)
+    return {names.RESUME: json.encode(Saved.of(scenario, slowdown))}
+
+
 def claim(
-    scenario: Scenario, out: Path, engine: str, hosts: Hosts | None, sync: bool
+    scenario: Scenario,
+    out: Path,
+    engine: str,
+    hosts: Hosts | None,
+    sync: bool,
+    more: Mapping[str, bytes] = {},
 ) -> AbstractContextManager[None]:
     """The hosts of one run may share a file system, and each may come back to its own part."""
     if hosts is not None and hosts.returns_to(out):
         return nullcontext()
-    text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
+    text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario)) | dict(more)
     if sync:  # else nobody will look at the folder
         from gridsieve import plugins
 

@@ -9,26 +9,59 @@ from contextlib import contextmanager
 LINGER_S = 2.0  # for the other hosts, once the user has asked to stop
 _LOOK_S = 0.005
 _SUSPENDED_S = 1.0  # between two looks
+_NOTICES = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
+
+
+@contextmanager
+def taking_notice() -> Iterator[Callable[[], bool]]:
+    """Yields whether a scheduler has said that it is taking this machine away.
+
+    It signals every process of a job. The signals are blocked, which all children inherit, so
+    that those go on until they are ended in good order. An older thread may still take one.
+    """
+    taken: list[int] = []
+    before = {n: signal.signal(n, lambda number, _: taken.append(number)) for n in _NOTICES}
+    before[signal.SIGINT] = signal.signal(signal.SIGINT, signal.default_int_handler)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _NOTICES)
+    try:
+        yield lambda: bool(taken or signal.sigpending() & _NOTICES)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        for number, handler in before.items():
+            signal.signal(number, handler)
+
+
+def interrupt() -> None:
+    """As Ctrl-C does. A job in the background ignores SIGINT, unless it is ``taking_notice``."""
+    takes_notice = signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+    signal.raise_signal(signal.SIGINT if takes_notice else signal.SIGTERM)
 
 
 class Interrupts:
     """While it is ``listening``, Ctrl-C, SIGTERM and SIGHUP only set a flag."""
 
-    def __init__(self) -> None:
-        self.interrupted = False
+    def __init__(self, has_notice: Callable[[], bool] | None = None) -> None:
+        """``has_notice`` comes from ``taking_notice``, which then has SIGTERM to itself."""
+        self.has_notice = has_notice or bool
+        self._numbers = [signal.SIGINT] if has_notice else [signal.SIGINT, signal.SIGTERM]
+        self._was_signalled = False
         self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
         self.headway = 0  # how often a wait has seen progress
         self._raising = False
 
+    @property
+    def interrupted(self) -> bool:
+        return self._was_signalled or self.has_notice()
+
     @contextmanager
     def listening(self) -> Iterator[None]:
         def interrupt(*_: object) -> None:
-            self.interrupted = True
+            self._was_signalled = True
             if self._raising:
                 self._raising = False
                 raise KeyboardInterrupt
 
-        numbers = [signal.SIGINT, signal.SIGTERM]
+        numbers = self._numbers.copy()
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
             numbers.append(signal.SIGHUP)
         main = threading.current_thread() is threading.main_thread()

@@ -5,9 +5,10 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from gridsieve.engine.live.processes.plant_worker import LeftOff
-from gridsieve.records import store
+from gridsieve.records import raw, store
 from gridsieve.records.observations import Behind, ByKind, Observation, Resumed
 from gridsieve.records.segment import PLANT, Segment
+from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER
 
 
@@ -54,3 +55,13 @@ class Past(NamedTuple):
         for resumed in ByKind(on_disk)[Resumed]:
             known += [resumed.round, *map(store.round_of, resumed.dates)]
         return max(math.ceil(self.reached(due)), max(known) + 1)
+
+    def next_round(self, scenario: Scenario, on_disk: list[Observation]) -> int:
+        """For a run whose time has stood still: the first of which no row or store tells."""
+        ends = [self.rounds]
+        for number, left in self.left.items():
+            size, last = raw.plant_size(scenario.islands[number]), left.rows[-1]
+            ends.append(last.first_round + len(last.data) // size)
+        for resumed in ByKind(on_disk)[Resumed]:
+            ends += [round + 1 for round in (resumed.round, *map(store.round_of, resumed.dates))]
+        return max(ends)

@@ -77,6 +77,9 @@ class Peers:
     def catch_up(self) -> None:
         """Learn the orders that were given while this host was away."""
 
+    def require_same_inputs(self) -> None:
+        """Once a resumed run's plug-ins have opened their data."""
+
     def require_another(self) -> None:
         """Raises ``InputError`` if no other host could take an event now."""
 

@@ -84,8 +84,9 @@ class Startup:
                 return None
             self._interrupts.until(self._dispatcher.is_saved, part.wait_s)
         part.check_limits(rejoining_at=past.reached(self._due()) if past else None)
-        sockets = part.bind(exits, terms.ports[part.host] if terms else None)
-        ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
+        ports = terms.ports if terms else []
+        sockets = part.bind(exits, ports[part.host] if ports else None)
+        ports = ports or self._swap_ports([own.getsockname()[1] for own in sockets])
         configs = Configs(part, joined.nonce, ports, past.left if past else None)
         last_start = joined.last_start
         if past is not None and past.closing is not None:
@@ -106,6 +107,12 @@ class Startup:
             terms = Terms(joined.nonce, ports, time.time() + epoch - time.monotonic(), self._data)
             self._dispatcher.timetable = Timetable(part, part.period(slowdown), epoch)
             first = due = 0
+        elif part.alone:
+            self._call_roll(group, WARM)
+            self._peers.require_same_inputs()
+            slowdown, first = part.slowdown or 1.0, past.next_round(part.scenario, found)
+            epoch = self._go_on_from(due := first + math.ceil(past.lag))
+            terms.started_unix = time.time() + epoch - time.monotonic()
         else:
             self._call_roll(group, WARM)
             same_data.require(part, terms)
@@ -300,6 +307,10 @@ class Startup:
 
     def _catch_up(self) -> Past | None:
         """Learn the orders, and where this host left off. None: its cell has no rounds left."""
+        if self._part.alone:
+            past = self._read_past()
+            self._go_on_from(past.rounds + past.lag)
+            return past
         self._peers.catch_up()
         due, dispatcher = self._due(), self._dispatcher
         part, end = self._part, self._part.scenario.rounds
@@ -310,7 +321,17 @@ class Startup:
                 end = dispatcher.least_end() - 1
             if not (part.waits and end):
                 return None
-        segments = map(log.decode, self._peers.earlier_log(self._held, part.host))
-        past = Past.read(segments, len(part.layout.islands_on(part.host)), part.period())
-        past = self._with_cells_lag(past)
+        past = self._with_cells_lag(self._read_past())
         return past if past.reached(due) <= end else None
+
+    def _read_past(self) -> Past:
+        part = self._part
+        segments = map(log.decode, self._peers.earlier_log(self._held, part.host))
+        return Past.read(segments, len(part.layout.islands_on(part.host)), part.period())
+
+    def _go_on_from(self, due: float) -> float:
+        """Date round 0 as if no time had passed since this round was due. Returns that date."""
+        period = self._part.period()
+        epoch = time.monotonic() + REJOINING_LEAD_S - (due - 1) * period
+        self._dispatcher.timetable = Timetable(self._part, period, epoch)
+        return epoch

@@ -16,6 +16,7 @@ from gridsieve.engine.live.judging import LocalJudge
 from gridsieve.engine.live.lag import Laggards, LagWatch
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.peers import Peers
+from gridsieve.engine.live.processes.clock import PLANT_LEAD
 from gridsieve.engine.live.processes.status import PID
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
 from gridsieve.engine.live.startup import Startup
@@ -93,6 +94,8 @@ class Supervision:
 
     def recall(self) -> None:
         """The news of this host's earlier starts, which host 0 may never have heard of."""
+        if self._part.alone:  # it has shown all of that itself
+            return
         entries, own = log.index([self._part.folder]), self._held.of_host(self._part.host)
         lives = [list(keys) for _, keys in groupby(own, attrgetter("incarnation"))]
         cuts = [*(keys[0].incarnation for keys in lives), math.inf]
@@ -166,7 +169,10 @@ class Supervision:
 
     def _cut_short(self, group: ProcessGroup) -> None:
         """All islands end in the round that the furthest is in."""
-        group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.front(), 0))))
+        front = group.clock.front()
+        if self._interrupts.has_notice():  # a resume follows any round that a plant has begun
+            front += PLANT_LEAD
+        group.clock.set_end(min(group.clock.end, math.ceil(max(front, 0))))
         done, deadline = None, math.inf
         while self._end(group) is None and time.monotonic() < deadline:
             if (slowest := group.slowest()) != done:
