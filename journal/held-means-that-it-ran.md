@@ -62,3 +62,12 @@ These changed in other ways:
 | `test_an_event_that_came_when_it_was_over_tests_and_excuses_nothing`, `test_an_old_mark_is_not_taken_for_one_of_a_fault_that_nobody_has_sampled` | Inconclusive, in place of `held`. |
 | `test_no_gate_passes_if_an_event_was_due_on_a_lost_host` | 3, in place of 4. |
 | `tests/judge/test_judge_lost_islands.py` | It tests the rule itself, on records that are made up. |
+
+Of the testers' scripts for earlier bugs, I ran the 67 that have several hosts or concern live runs. These four ask for status 0 after an outage of over 2 s, and now get 3:
+
+- `failed-rejoin-of-host-0-seals-its-folder`
+- `gather-no-tables-keeps-held-although-the-late-hosts-log-is-broken`, in its setup, where host 0 has only half of the votes too
+- `no-tables-names-a-dead-host-as-the-keeper-of-the-logs`, in its setup
+- `rejoin-on-a-small-disk-is-admitted-and-ends-the-run`, also in its control
+
+Copies of the last three that take 3 there pass. Status 0 is also asked for by the checker of the load script for many hosts.

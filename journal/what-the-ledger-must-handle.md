@@ -6,7 +6,7 @@ These cases came up while [today's protocol was mended](held-means-that-it-ran.m
 |---|---|---|
 | A signal to all hosts of an open-ended run | Host 0 stops the run, and the others leave. The gathering guesses from the clock that their islands were meant to end. | An owner that leaves an open-ended run ends its islands where they are, once a stop is entered. A stop must not wait for a new owner. |
 | A host is drained after its last round | It hands its log to host 0. | Its disk may go at once. So leaving waits until other disks have its segments, also if its backups leave in the same moment. |
-| A killed host loses its disk | Its isolations are lost, if it had the whole island. | Segments carry a store's changed pages. Whole stores would grow with the square of the isolations. Restored stores count as the same disk, so that the judge asks for them. |
+| A killed host loses its disk | If it had the whole island, its isolations are lost, and the run is inconclusive. | Segments carry a store's changed pages. Whole stores would grow with the square of the isolations. Restored stores count as the same disk, so that the judge asks for them. |
 | Hosts leave, and rejoin a replacement for host 0 | The old machine still counts their votes. | No vote may be handed over in advance. |
 | A disk is restored from an image, beside the original | Both pass for the first host 0. | A disk's identity can be copied, so two voters may claim one. |
 | A machine that was replaced gives a `stop`, or fails | That ends the run. | An order or a failure names its writer, and a fenced one enters neither. |
