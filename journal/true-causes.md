@@ -19,19 +19,21 @@ At first the slack for `line_error` was a part of the whole sag, although only t
 
 ## Figures
 
-`python experiments/true_causes.py 91000000 2500` ran 2,500 new seeds of the fuzzer, of which 193 were unsafe.
+`python experiments/true_causes.py 91000000 2500` runs 2,500 new seeds of the fuzzer. I ran it before and after `spoof` began to move its converter. The second run also has the narrower slack.
 
-| | runs |
-|---|---|
-| Each incident had a cause by the rules. | 188 |
-| Some had none, and the best case gave each one. | 4 |
-| Some still have none. | 1 |
+| unsafe runs | before | after |
+|---|---|---|
+| Each incident had a cause by the rules. | 188 | 197 |
+| Some had none, and the best case gave each one. | 4 | 5 |
+| Some still have none. | 1 | 5 |
+
+I did not run the all-knowing controller on those that are left.
 
 Two shrunk scenarios had been sorted by the all-knowing controller beforehand. The one that it could not save now has the cause `overload`, and the one that it saved still has none.
 
 ## The other error
 
-Do the rules give a cause to what could have been prevented? In 21 of the 130 runs with `overload` or `weak_lines`, no bus fails in the best case, in most of the rounds concerned.
+Do the rules give a cause to what could have been prevented? In 31 of the 137 runs of the second campaign with `overload` or `weak_lines`, no bus fails in the best case, in most of the rounds concerned.
 That is only an upper bound, since the best case may be unsafe the other way. So I tried a proof: an overload was no cause if the free converters could have let the voltage yield, with every bus and share well inside its limits.
 On eight of the likeliest seeds it changed one incident, and it is not in. In the clearest of them, a frozen converter was the one overloaded, and yielding would have made that worse.
 
