@@ -5,3 +5,73 @@
 A user's program broke a promise once, live. Four live runs of one seed first broke it in rounds 195, 108, 107 and 135, and thirty virtual runs never did: the virtual engine delivers no message in its own round. So nobody could make the failure happen again, or prove a fix.
 
 The controller is pure. A live run is therefore a function of the few facts that timing decided, and those are the tape.
+
+## What is recorded, and how
+
+**A datagram's name.** The receiver must say which datagram it was handed, and a liar's bytes can claim any sender and round.
+
+| option | why it lost or won |
+|---|---|
+| The sender and round that the datagram claims | Wrong for `garbage`, `replay` and spoofed senders, and ambiguous when malware sends several in a round. |
+| Fingerprints at both ends, matched later | Between hosts both must be logged: 8 bytes a link and round, where the whole tape may take 3. |
+| A running number on each link | Changed code that sends one more would shift every later name. |
+| **A stamp of 8 bytes at the datagram's end:** slot, round and place | The engine adds it after weather and malware, and takes it off before them. One byte on the tape names nearly every datagram, as a step from the last one on its link. |
+
+**Inputs go on the tape before anything leaves the round,** and the launcher takes tapes after rows and notes. So whatever a logged row rests on is on the tape, wherever a kill falls. The price is that the tape can have a round whose row was never written. The replay runs it, and keeps no row.
+
+**The disk.** The tape has what each look at the disk found, and at each start the date of the store's last write. The replay keeps stores of its own, and undoes only a write that the live run lost. So changed code restarts from its own commits.
+
+**`late_ms` is not on the tape.** It is a measurement, like the faults and the events' real rounds, and the replay takes all three from the live folder. A replay's folder is made in a hidden one, because the virtual engine's tables without the live faults would be judged wrongly.
+
+**The replay has no turns.** A controller's round can rest on a neighbor's same round, or on a later one of a host whose clock is ahead. Each item is played once all that it names has been, which follows the live run's own causal order. The virtual engine's workers, logs and gathering are used as they are.
+
+**A budget of disk cuts the tape's end.** Thinning its middle would leave nothing after the hole replayable, as no controller's state is ever saved. The tape gets 5% of the budget.
+
+## Wrong guesses
+
+**"Other keys give the same numbers."** A prototype had shown that on three runs. Of the first 40 random runs here, 12 differed. `garbage` cuts and flips datagrams, so a tag's bytes land in the claims. And a controller orders the records that it passes on by a lot that it draws from their signatures. With the run's own keys, none of the 40 differed for that reason.
+Making both independent of the keys would not bind a user's attack. So the tape has the keys' seed. A host logs it only at its end, so that nobody who can read a running log can forge a datagram. Whoever holds a finished folder could always replace `keys.json`. If every host is killed there is no seed, and the replay says that it has other keys.
+
+**A start was taped before its crash's disks were applied.** A start that is killed in between leaves those disks to the next, so the replay damaged the store twice. It is now taped after them.
+
+**A look at the disk that is not on the tape gets simulated time.** That is right for changed code. But a round that a kill cut short has no looks either, and its write was then confirmed in the replay alone: 1 run of 100. In a life's last round, no write ends unless the tape says so.
+
+**Lost rounds were taken from the heartbeats' evidence,** which began four rounds after the tape's real end. They are now the rounds between a start's last segment and its successor.
+
+## Figures
+
+All are from a machine of 32 cores that other tests kept busy.
+
+**Random live runs,** as `tests/together/together.py` draws them: two islands, strict and waiting time, injected events, stalls, crashes, slow disks, policies, programs, users' plants, two hosts, `--spread` and rejoins.
+
+| seeds | identical, with the same verdict | differ only after rounds that a killed host lost | differ otherwise |
+|---|---|---|---|
+| 100 to 199 | 88 | 11, of 19 with a killed host | 1, the write that is told of above |
+| 200 to 299, after that mend | 90 | 10, of 18 | 0 |
+
+All but one of those 21 had `--spread`. That one was not looked into.
+
+**Size,** in Tarnvale's weather: 2.0 bytes for each controller and round in the log, where a segment's tapes are in zstd. In the folder, where each controller's is in bzip2, it is 1.7 in 1,000 rounds and 1.5 in Tarnvale's 3,000.
+
+**CPU** of a live run, against the commit before the tape. Runs in turn scatter more than the effect, so the two versions also ran side by side on the same four cores.
+
+| version | in turn, 128 controllers | side by side, 80 each |
+|---|---|---|
+| first | +15.8, -1.1, -0.8, +8.1, +3.6 and +5.6% | +1.6 to +7.5%, mean 4.5, in 6 pairs |
+| today's | +2.9, +3.6, -6.0 and +16.7% | -0.9 to +6.2%, mean 2.2, in 8 pairs |
+
+`perf` laid the first version's 3.7 µs to cold memory, and not to its instructions. Four changes were made together, and were not timed apart: the codes became constants of a compiled module, a view for each length became one view, the tape's objects are made among a round's others, and its ring is prefetched.
+
+**Tarnvale** replays identically in 20.5 s on 8 cores, with its verdict, where it lasts 30 s in real time. That is 60 µs for each controller and round. It was run once.
+
+**A step** of 16 controllers takes this many virtual rounds of CPU, on three seeds: 0.8 to 1.0 without an agent, 1.2 to 1.3 with an idle liar, 1.1 to 1.5 with one that lies, and 0.9 to 1.2 with a detector.
+
+## What is left
+
+- With `--spread`, the other hosts have heard a failed host's last rounds, which no tape has. Their state then differs for good. Only a snapshot of each controller, or confirming rounds before they count, would mend that.
+- Gathering still matches fingerprints for arrivals and losses. The stamp makes that needless, but the judge that follows a run would have to decode the tape, at a few µs for each controller's round.
+- `fuzz` does not yet shrink a live run by its tape.
+
+## Stepping
+
+An agent is an attack or a policy to the engine and the judge, so neither has a new case. The island's loop is a generator that yields after each round. A thread that blocks in the plug-in until the next action would have let an agent answer within a round, but costs two switches for each step, and no longer runs in the caller's thread.

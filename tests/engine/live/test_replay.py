@@ -14,7 +14,9 @@ import pytest
 from live_rigs import Command, hijack, scenario
 
 from gridsieve import InputError, api
-from gridsieve.runfolder import manifest, tapes
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import launcher
+from gridsieve.runfolder import manifest, sizes, tapes
 
 pytestmark = pytest.mark.serial
 
@@ -297,3 +299,13 @@ def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, she
     again = api.replay(run.out).verdict
     assert again.replay.identical and again.replay.changed == ["other keys"]
     assert again.rounds_run == run.summary["rounds_run"] and again.status == "inconclusive"
+
+
+def test_a_budget_ends_the_tape_and_the_replay_names_the_rest(monkeypatch, tmp_path):
+    monkeypatch.setattr(sizes, "_TAPE_SHARE", 50.5 * 3 * 4 / 1e7)
+    text = "disk_budget_gb = 0.01\n" + scenario(220)
+    launcher.run(scenarios.loads(text), tmp_path, slowdown=None)
+    again = api.replay(tmp_path).verdict
+    assert again.replay.lost_rounds == [("isle-0", 50, 220)] and again.status == "inconclusive"
+    assert (again.rounds_run, again.replay.first_difference.round) == (50, 50)
+    assert max(item.round for _, item in tapes.Tape(tapes.path(tmp_path, 0), 4).items(0)) < 200
