@@ -49,7 +49,7 @@ All are from a machine of 32 cores that other tests kept busy.
 | 100 to 199 | 88 | 11, of 19 with a killed host | 1, the write that is told of above |
 | 200 to 299, after that mend | 90 | 10, of 18 | 0 |
 
-All but one of those 21 had `--spread`. That one was not looked into.
+All but one of those 21 had `--spread`. That one injects `garbage` about when its host is killed, so an isolation may have been stored in the lost rounds. In four more runs of its seed the lie fell into the outage, and all were identical.
 
 **Size,** in Tarnvale's weather: 2.0 bytes for each controller and round in the log, where a segment's tapes are in zstd. In the folder, where each controller's is in bzip2, it is 1.7 in 1,000 rounds and 1.5 in Tarnvale's 3,000.
 
