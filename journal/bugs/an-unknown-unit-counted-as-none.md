@@ -17,7 +17,7 @@ A tester, a model, saw `P (x0.1 kW)`, `P ('000 kW)` and `P (10³ kW)` pass as kW
 
 For words, I held the reader against the 67 names that pint has for a power, an energy, a current or a charge, each as `Load (NAME)`. 38 passed as names, and so did `terawatts` and `TWh`. Now any SI prefix before a watt, ampere, joule, therm or volt makes a unit, and the trade's units of several words are known. 23 still pass, nearly all from physics, such as `hartree` and `abampere`.
 
-**Open.** `Load (furlongs)` is still read as a name. Refusing all of pint's names would refuse `Load (barn)`, `(yard)`, `(pond)`, `(pole)` and `(section)`. Refusing plurals would refuse `Load (lamps)`. `test_any_unit_that_is_written_as_a_word_is_refused_by_name` is expected to fail.
+**Open.** `Load (furlongs)` is still read as a name. Refusing all of pint's names would refuse `Load (barn)`, `(yard)`, `(pond)`, `(pole)` and `(section)`. Refusing plurals would refuse `Load (lamps)`. `test_a_word_that_is_part_of_a_name_is_no_unit` has both.
 
 ## Any factor, and names that passed for units
 

@@ -133,20 +133,26 @@ def test_a_check_that_never_fires_does_not_disarm_stealth(check):
     assert share_lie(done) == pytest.approx(0.9, rel=0.1)
 
 
+def test_a_limit_that_comes_much_later_does_not_shrink_the_lie_before_that():
+    events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 750)]
+    claims = run(events, f"{PLUG_INS}:Wary", 820).frame("claims")
+    assert claims.query("round == 102")["est_share"].min() > 1.0
+
+
 def test_a_detector_may_need_a_round_from_long_before_the_lie():
     class Learns(Average):
         usual = None
 
         def judge(self, own, neighbor):
             gap = abs(neighbor.message.est_share - own.est_share)
-            if own.round == 100:
+            if own.round == 6010:
                 self.usual = gap
-            if own.round > 100 and gap > self.usual + 0.1:
+            if own.round > 6010 and gap > self.usual + 0.1:
                 return Finding(HIJACKED, "far")
             return None
 
-    tables = {"rounds": 700, "island": [{"name": "i", "controllers": 3}]}
-    tables |= {"event": [STEALTH | {"at": 550}], "control": {"policy": Learns}}
+    tables = {"rounds": 6300, "island": [{"name": "i", "controllers": 3}]}
+    tables |= {"event": [STEALTH | {"at": 6150}], "control": {"policy": Learns}}
     done = gridsieve.run(tables, engine="virtual", report=False)
     assert done.verdict.liars[0].fate == "unnoticed" and share_lie(done) > 0.02
 

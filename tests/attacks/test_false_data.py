@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 
 import gridsieve
 from gridsieve.attacks import attacks_on
@@ -74,8 +75,10 @@ def test_false_readings_follow_the_shape():
     result = run("cooperative", channel="readings", shape="sine", hz=2, share=0.3)
     claims = rows(result, "claims").query("to == 'ring/2'")
     error = (claims.sensed_share - rows(result, "plant").sensed_share).fillna(0)
-    # The converter has its setpoint a round later, and lags by a little more.
-    np.testing.assert_allclose(error[1:], expected("sine", 0.3, 0)[:-1], atol=1e-4)
+    # The converter has its setpoint a round later, and follows that with its lag.
+    lag = np.exp(-result.scenario.round_ms / result.scenario.converters.lag_ms)
+    followed = lfilter([0, 1 - lag], [1, -lag], expected("sine", 0.3, 0))
+    np.testing.assert_allclose(error.reindex(range(AT, ROUNDS)).fillna(0), followed, atol=1e-5)
 
 
 def test_an_integrator_rejects_a_step_on_its_actuator():

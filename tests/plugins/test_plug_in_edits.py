@@ -80,6 +80,17 @@ def test_so_does_a_later_island(shell):
     assert_only_the_first_was_seen(shell, 6 * 5)
 
 
+def test_also_if_an_earlier_islands_plug_in_has_overwritten_its_file(shell):
+    head = "from gridsieve.control.screened import Screened\nclass Mine(Screened):\n"
+    edit = "  def steer(self, *a): open('b.py', 'w').close(); return super().steer(*a)"
+    (shell.folder / "a.py").write_text(head + edit)
+    (shell.folder / "b.py").write_text(head + "  pass")
+    island = '[[island]]\nname = "{0}"\ncontrollers = 3\npolicy = "{0}.py:Mine"\n'
+    (shell.folder / "small.toml").write_text(island.format("a") + island.format("b"))
+    shell(*RUN, "--engine", "virtual", "--workers", 1)
+    assert not (shell.folder / "b.py").read_text()
+
+
 def test_and_each_run_of_a_sweep_which_is_then_not_resumed_with_the_edit(shell):
     write(shell, **EVERY_WAY)
     shell(*SWEEP, *MINE, "--seeds", 3)
@@ -211,6 +222,18 @@ def test_an_edit_of_a_module_that_it_takes_from_the_working_folder_leaves_no_ver
     given = program(shell, words, "gains.py")
     said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
     assert ".py has changed since" in said
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_but_a_script_may_generate_its_module_at_each_start(shell, engine):
+    (shell.folder / "gains.py").write_text("X = 1")
+    (shell.folder / "fw.py").write_text(
+        "open('gains.py', 'ab', 0).write(b'#')\n"
+        "import sys, gains\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
+        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
+    )
+    given = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
+    shell(*RUN, *CRASH, *given, "--engine", engine)
 
 
 def held_by(shell, folder="o"):

@@ -434,8 +434,10 @@ def marks_before_and_after_an_edit(shell, file, *options):
     [
         "sys.path.insert(0, '.'); gains = importlib.import_module('gains')",
         "import runpy; gains = runpy.run_path('gains.py')",
+        "from importlib import util; spec = util.spec_from_file_location('gains', 'gains.py'); "
+        "spec.loader.exec_module(util.module_from_spec(spec))",
     ],
-    ids=["name", "path"],
+    ids=["name", "path", "spec"],
 )
 def test_the_mark_has_a_module_that_no_import_statement_names(shell, how):
     write(shell, f"import importlib, sys; {how}")

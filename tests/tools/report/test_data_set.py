@@ -129,7 +129,7 @@ class Hears(Screened):
                 own.record("share", neighbor.message.share, neighbor)
 
 
-@pytest.mark.parametrize(("dynamics", "seeds"), [(False, 2), (True, 6)])
+@pytest.mark.parametrize(("dynamics", "seeds"), [(False, 2), (True, 20)])
 def test_a_faulty_node_sent_the_reading_that_its_neighbor_got(tmp_path, dynamics, seeds):
     sizes = {"a": (50, 20), "b": (25, 10), "c": (30, 10)}
     buses = [{"name": name, "rating_kw": kw, "load_kw": load} for name, (kw, load) in sizes.items()]
