@@ -22,4 +22,6 @@ A class lives only in the caller, so its deputy is a fork. That is one fork for 
 A fork also ends without closing a class's log. It used to flush the files that the class or its module held, which missed a log inside a `csv.writer`, and hung on a file whose lock another thread had.
 Now the deputy first flushes every buffered file into `/dev/null`, each from a thread of its own. That drops what other threads wrote, and shows which locks are stuck. All other files are flushed from then on.
 
+The test of two runs in two threads had once failed by chance, through a race in msgspec before 0.23. With 0.23 and the deputy it passed 300 times in 300, twelve at once, at the lowest priority on a machine with a load of over 200.
+
 **What I got wrong.** The first guard let go of those values when the deputy made a fork of its own, so the folder was deleted one step later.

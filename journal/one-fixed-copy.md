@@ -37,11 +37,35 @@ A file that is newer than the copy is left alone: a child process of the plug-in
 
 ## Loads
 
-Each virtual island and each run of a sweep loads a file for itself, in a fork that has only its libraries imported. Live controllers share a load where a fork of it is as good as a load of their own.
+Each virtual island and each run of a sweep loads a file for itself, in a fork that has only its libraries imported. That ends the dependence on `--workers`, and the guesses about which generators a file has seeded.
+Seconds for a file that imports pandas and then computes for 50 ms, three times each and in turn, uncompiled, on four cores of a busy machine:
+
+| | one load for each worker | one for each island or run |
+|---|---|---|
+| 1,000 controllers in 50 islands, 10 rounds | 6.5 to 6.9 | 8.2 to 9.6 |
+| a sweep of 24 runs of 40 rounds | 4.9 to 5.5 | 4.5 to 5.0 |
+
+A slow load costs its time once for each island or run, so a sweep of a model that takes seconds to load is now slower by that.
+
+A live controller is a fork, so it has memory of its own even if its host loaded the file. I measured a load for each controller too, forced by an idle thread.
+These are single runs on the same cores, compiled. Memory is the proportional set size of all processes after round 0.
+
+| policy | controllers | start, shared | start, own | memory, shared | memory, own |
+|---|---|---|---|---|---|
+| plain Python | 1,000 | 12.9 s | 16.9 s | 6.4 GiB | 7.2 GiB |
+| NumPy and a table of 1 MiB | 200 | 3.1 s | 7.3 s | 1.4 GiB | 3.2 GiB |
+| the same | 1,000 | 15.8 s | 40 s, and over 120 s under more load | 6.6 GiB | not measured |
+
+So a load of its own costs a controller 0.8 MiB for plain Python, and 9.6 MiB with NumPy alone. It would also break files that keep a lock or a port. Live controllers therefore share a load whenever a trial shows that it leaves no thread and nothing open that forks would share.
 
 ## What I got wrong
 
 - I first let any write make a file output. A plug-in that overwrote another's source then changed a later island. Code that has been loaded now stays as it was.
 - Loads were seeded with the scenario's seed itself. A file that called `random.seed(1)` in a run with seed 1 then looked as if it had left the generator alone.
 - A host that shares a file system took another host's log for edited data. Hosts now take over each other's outputs when they compare.
-- One test of the old design was an expected failure only because it gave an option twice.
+- I counted all of `/dev` as the system's, so nothing in a project under `/dev/shm` was copied.
+- Two tests of the old design were expected failures for a wrong reason. One gave an option twice, and one varied the size of a lie that is caught at once.
+
+## What remains
+
+Native code and programs can open a file that nothing names. Without a sandbox, such a run looks just like one that never opened it. The user must list it.

@@ -31,8 +31,8 @@ if TYPE_CHECKING:
 
 FOLDER: Final = "records"
 LOG_NAMES: Final = "[0-9]*-[0-9]*-" + "[0-9a-f]" * 8 + ".log"
-OUTPUTS: Final = "outputs"  # which of the files that the scenario names the run has written
-OPENED: Final = "opened"  # the files that it has opened in the folders that the scenario names
+OUTPUTS: Final = "outputs"  # the files that the user's code has written on this host
+OPENED: Final = "opened"  # those that it had read, in a folder of format 4
 VALUE_STEP: Final = 2.0**-18  # per unit
 
 # In bytes: 4 round + 1; 1 each heard, version, the sample's age and status; 8 delivered; and 8 each
