@@ -98,7 +98,7 @@ def _searches(bench: Bench, watch: Stopwatch, scale: int) -> None:
 
 
 def _operator(bench: Bench, watch: Stopwatch, scale: int) -> None:
-    """What reaches into a live run, a second after its start."""
+    """What reaches into a live run, a second after its start, and then its replay."""
     scenario = fleets.resting(LIVE_CONTROLLERS * scale, bench.rounds, bench.seed, uneven=True)
     orders = [("inject", LOAD_STEP), ("stop",)]
 
@@ -107,4 +107,6 @@ def _operator(bench: Bench, watch: Stopwatch, scale: int) -> None:
             command, *rest = orders.pop(0)
             watch.time(command, folder, *rest)
 
-    trial.run(bench, f"open-ended, {watch.size}", scenario, "--open-ended", watch=operate)
+    ran = trial.run(bench, f"open-ended, {watch.size}", scenario, "--open-ended", watch=operate)
+    if (ran.folder / "tape").exists():  # an old release has none
+        watch.time("replay", ran.folder, "--out", bench.folder(), "--no-report")
