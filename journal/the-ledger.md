@@ -37,6 +37,8 @@ A watcher only asks whether a name is there. It used to fetch each segment twice
 `python tests/ledger/simulation.py FIRST COUNT` runs whole runs of 1 to 8 hosts on the product's `Member` and `HostsStore`. Its faults are crashes, pauses, cuts, partitions, notice, slow and full disks, wiped and old ones, a replacement beside its original, outages, stale reads, lost answers, and requests that arrive seconds late. Faults also aim at the moments in which an entry is under way.
 `audit.py` checks the invariants against what the hosts did and were told. The tests plant 21 bugs, at least one for each invariant, and each is caught within 300 seeds.
 
+Seeds 0 to 99,999 broke no invariant, in about 4 hours of CPU. They had 948,711 writers, 282,769 fences, 326,096 orders and 277 stranded writers. Every run got its verdict but for 402 of the 6,187 that lost several disks. Islands were lost in 55 of those, and in 22 of the 24,811 rough runs on the hosts' disks, which have several faults at once.
+
 It found these holes in my first form:
 
 | hole | mend |
@@ -47,7 +49,7 @@ It found these holes in my first form:
 | A host whose disk was full stayed up if it had nothing to log, and never voted again. The others waited for ever. | A vote that cannot be synced ends the host. |
 | Two neighbors of five were lost. A third host's log needed them, so it was stranded, restarted and lost its vote. No verdict came although a majority remained. | A voter outlasts its writers. A fenced host goes on as a new writer in the same process. |
 | Copying one segment at a time did not end before the next failure, at a round trip of 0.1 s. | Three logs are copied at once, four segments of each. |
-| All hosts asked the voters for the next entry: 4,689 requests a second on one of 128 hosts. | The hosts form a tree, and each says how old its word is. That gave 75. |
+| All hosts asked the voters for the next entry: 4,689 requests a second on one of 128 hosts. | The hosts form a tree, and each says how old its word is. That gave 72. |
 
 Wrong guesses about the simulation itself: wiping every disk is no fault but a new run, and a check of the verdict alone did not notice that nothing was ever repaired. The audit now counts copies.
 
@@ -57,17 +59,31 @@ Wrong guesses about the simulation itself: wiping every disk is no fault but a n
 
 | store | hosts | requests to start | sent and served in a second | takeover, beyond the wait |
 |---|---|---|---|---|
-| shared | 8, 32, 128 | 32, 79, 180 | 24, 24, 24 | 0.8, 1.3, 1.5 s for a third of them |
-| hosts' disks | 8, 32, 128 | 148, 381, 1,596 | 57 and 65, 53 and 72, 65 and 75 | 0.5 s for one |
+| shared | 8, 32, 128 | 32, 71, 167 | 20, 20, 20 | 0.5, 1.5, 1.9 s for a third of them |
+| hosts' disks | 8, 32, 128 | 133, 360, 1,621 | 54 and 65, 54 and 72, 54 and 72 | 0.8, 0.5, 0.4 s for one |
 
-On a bucket, 4 of the 24 requests are puts. All fall in proportion to the tick and the length of a segment.
-Three hosts that were killed together after 10, 100 and 1,000 s ran again in 0.3 s each time, with 60, 67 and 84 requests on a shared store, and 72, 78 and 80 on their disks.
+On a bucket, 4 of the 20 requests are puts. All fall in proportion to the tick and the length of a segment.
+Three hosts that were killed together after 10, 100 and 1,000 s ran again in about 0.3 s, with 48, 63 and 74 requests on a shared store, and 80 and 70 for the first two on their disks.
+
+Real processes of `tests/ledger/real_stores.py` ran on 4 busy cores of an AMD EPYC, with a tick of 1 s and their files in memory. Each row is one run.
+
+| store | hosts | all islands ran after | CPU of a host, median and most | most memory | open files, median and most |
+|---|---|---|---|---|---|
+| folder | 8 | 3 s | 0.4%, 0.5% | 27 MB | 6, 6 |
+| folder | 128 | 13 s | 0.4%, 0.6% | 28 MB | 6, 6 |
+| hosts' disks | 8 | 4 s | 2.0%, 2.5% | 28 MB | 22, 27 |
+| hosts' disks | 128 | over 70 s | 2.5%, 10.6% | 36 MB | 51, 719 |
+| hosts' disks | 128 | 90 s | 2.9%, 16.4% | 36 MB | 46, 710 |
+
+**So the hosts' disks do not yet serve 128 real hosts.** In the last run most hosts still had no island 45 s later. The simulation cannot show that, since its requests cost no CPU.
+I have not found the cause. My guess is the start: all hosts propose each `Join` to the same five voters, and one that gets no quorum in 3 s then asks every host. A random pause after a lost entry is the first thing to try.
+At a tick of 0.25 s and on a real disk, 128 hosts on a folder overloaded those cores. Watchers then still fetched each segment.
 
 ## Limits
 
 - Every host reads every entry, so its start, and the breaks and ends of the fleet, cost each host a request or two for each.
 - On the hosts' disks, a value that two voters of three have accepted is lost if both lose it. If one of those disks is old and not empty, nobody can tell.
 - A voter that has restarted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
-- A host that is not among the last voters, or their keepers, may be missing from a resume. But three of the five voters lost at once leave no verdict, however large the fleet.
+- Three of the five voters lost at once leave no verdict, however large the fleet.
 - A repair reads a restarted host's whole copy of its logs once, in the background. Nothing is ever thinned.
 - On NFS, an order may reach its owner only when the client forgets that the next entry was absent. No test has run on NFS, Lustre or Amazon's S3. The bucket's tests use MinIO.
