@@ -69,6 +69,7 @@ def replay(
         beside = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
         with folders.claim(out / "scenario.toml", scenarios.dumps(scenario), beside):
             options: dict[str, Any] = {"changed": [*dict.fromkeys(changed)], "workers": workers}
+            options["is_mend"] = policy is not None or bool(programs)
             engine.replay(
                 original, surveys, scenario, out, progress=progress, traced=trace, **options
             )

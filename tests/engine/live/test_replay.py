@@ -264,6 +264,18 @@ def test_a_policy_that_failed_live_fails_again_and_its_mend_gets_through(tmp_pat
     assert last < again.rounds_run <= mended.rounds_run < 400
 
 
+def test_a_failure_that_does_not_recur_still_leaves_the_replay_inconclusive(tmp_path):
+    (trigger := tmp_path / ".trigger").touch()
+    once = f"+ 0 / (not os.path.exists({str(trigger)!r}))"
+    fails = "import os" + POLICY.replace("+ 0.0", once).replace("isle-1", "isle-0")
+    text = "open_ended = true\n" + scenario(400) + '[control]\npolicy = "mine.py:Mine"\n'
+    folder = record(tmp_path, text, {"mine.py": fails}, [3])
+    trigger.unlink()
+    again = api.replay(folder, trust_code=True).verdict
+    assert again.status == "inconclusive" and "ZeroDivisionError" in again.errors[0]
+    assert not api.replay(folder, policy="screened").verdict.errors
+
+
 DAWDLES = """
 import time
 from gridsieve.control.screened import Screened

@@ -40,6 +40,7 @@ def replay(
     out: Path,
     *,
     changed: list[str],
+    is_mend: bool,
     traced: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
@@ -47,6 +48,7 @@ def replay(
     """Fill ``out``, which holds the ``scenario``. That has an island for each of the ``surveys``.
 
     ``changed`` names the code that is not the live run's. Its failure is in the records.
+    ``is_mend`` says that the user gave some of it, to see whether that fails too.
     """
     hidden, worlds = out / _HIDDEN, Playbacks(original, surveys, traced)
     with folders.running(out):
@@ -59,7 +61,7 @@ def replay(
                 scenario, hidden, progress=progress, gathers=False, worlds=worlds, **options
             )
             own = gather(hidden, scenario=scenario, **options)
-            info = _as_live(original, scenario, own)
+            info = _as_live(original, scenario, own, is_mend)
             info.replay = _compare(original, surveys, scenario, hidden, own, workers)
             info.replay.changed = changed
             _add_measured(original, surveys, scenario, hidden, info)
@@ -74,7 +76,7 @@ def replay(
         manifest.write(out)
 
 
-def _as_live(original: Original, scenario: Scenario, own: RunInfo) -> RunInfo:
+def _as_live(original: Original, scenario: Scenario, own: RunInfo, is_mend: bool) -> RunInfo:
     """What the live run's machines did to these islands, with how far the replay got."""
     live, islands = original.info, {island.name for island in scenario.islands}
     assert live.mark is not None and own.mark is not None
@@ -116,6 +118,8 @@ def _as_live(original: Original, scenario: Scenario, own: RunInfo) -> RunInfo:
     if live.unlisted_round is not None:  # its events are not what the scenario says, nor are ours
         for failure in live.failures:
             info.fail(live.unlisted_round, failure)
+    elif live.failures and not own.failures and not is_mend:  # the same code failed only live
+        info.failures, info.failed_round = live.failures, live.failed_round
     return info
 
 
