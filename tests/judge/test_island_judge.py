@@ -44,6 +44,12 @@ def test_so_do_those_of_a_live_run_with_faults():
     assert merge(fleet_of(folder), outcomes) == judge.judge(folder)
 
 
+def test_a_policy_has_the_folders_name_for_it_whatever_path_another_host_has(sound):
+    outcomes = [*map(judge_island, Archive(sound.path).cases([]))]
+    outcomes[1].verdict.policy = "/elsewhere/mine.py:Mine"
+    assert merge(fleet_of(sound.path), outcomes) == judge.judge(sound.path)
+
+
 def test_measured_faults_may_become_known_as_they_happen(run):
     run.info(engine="live")
     run.measure("restart", 300, 640, "isle/5", detail="disk=empty")

@@ -137,6 +137,9 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     """The verdict on a run from its islands' outcomes, which may come in any order."""
     scenario, run, faults = fleet.scenario, fleet.run, list(fleet.faults)
     by_name = {outcome.verdict.name: _to_settle(outcome, fleet) for outcome in given}
+    for one in scenario.islands:
+        if one.name in by_name:  # the host that judged it may have the policy under another path
+            by_name[one.name].verdict.policy = scenario.control_of(one).policy
     outcomes = [by_name[one.name] for one in scenario.islands if one.name in by_name]
     damage = [*fleet.damage] or [line for outcome in outcomes for line in outcome.damage]
     turnout = Turnout()
