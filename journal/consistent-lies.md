@@ -74,3 +74,35 @@ I had expected that no false share is ever named. Of 120 lone liars with a share
 Learning the true droop would end that, and was not built.
 
 The fuzzer also found a false `broken` of my making, in 2 of those 249 runs. With `spare`, the plain lie is told in the lying rounds, and the readings stay false for some more. The judge took the arrival of those for that of a plain lie which the network had lost.
+
+## The fuzzer's figures before and just after
+
+[The manual](../docs/fuzz.md#results) has a later and larger sample, in which 2.3% of the usual runs fail.
+
+These are from commit a3b90305, whose `spoof` left its converter alone. Each column has 2,500 seeds, which no tuning used. [`experiments/campaign.py run`](../experiments/campaign.py) ran them.
+
+| runs, of 2,500 | usual | `--wide` | `--hardware` | `--channels` |
+|---|---|---|---|---|
+| first seed | 110000000 | 110100000 | 110200000 | 110300000 |
+| **failed** | **25** | **39** | **22** | **20** |
+| failed, with no `hijack`, `intercept` or `disk` event | 0 | 5 | 2 | 0 |
+| `range`, `hold` or `durable` | 0 | 0 | 0 | 0 |
+| `stale`, by a false alarm | 0 | 1 | 0 | 0 |
+| `caught`: a broken sensor stayed trusted | 0 | 0 | 0 | 3 |
+| `agreement`: share estimates apart | 15 | 18 | 12 | 10 |
+| `agreement`: voltage estimates apart | 2 | 4 | 0 | 0 |
+| `agreement`: true shares apart | 5 | 14 | 2 | 8 |
+| `agreement`: mean voltage off | 0 | 5 | 0 | 0 |
+| `safe`: a bus, with no cause | 4 | 2 | 5 | 3 |
+| `safe`: a converter, with no cause | 1 | 4 | 6 | 3 |
+| only unsafe with a cause | 181 | 215 | 303 | 198 |
+
+A run can fail in several ways. A run that is only unsafe with a cause, such as an overload, has not failed, although its verdict is `broken`. No plain lie went uncaught.
+In 862 million link-rounds there were four false alarms, all of [one mended ammeter](bugs/a-hidden-repair-passes-for-a-creep.md).
+
+**With today's `spoof`, about 4% of the usual runs fail.** At 751180d6, 249 of the first 1,000 seeds had one. Of those, 31 failed, and 27 of them would not have without the converter's moves. That adds to the 1% above.
+Two of those were a false `broken`, which is mended. In nearly all others the lie has a `flip` or an `every`, so the converter keeps swinging and `agreement` breaks. In one further run, five such liars made healthy meters call themselves `faulty`.
+
+Of the first 1,000 seeds of each column, 49 fail. With the controller of 0.4.0, under the same judge, 48 do.
+With all three options, 11 of 400 runs from 110400000 failed at 3222e5c8, with no false alarm. One of those was only inconclusive, as a liar in it never lied.
+
