@@ -42,6 +42,8 @@ One further random run was lost to an error in the tester's script.
 The tester's wrong guess was that a replay which parts from the live run after lost rounds would come to another verdict. None did, except where a budget had ended the tape, which is inconclusive.
 **A kill of a host with `--spread` nearly always made the replay differ,** so "exactly" does not hold for such runs. The known issues say so.
 
+After both mends, 16 more random runs at 0ce61507 found nothing new. Fourteen held, and two were inconclusive for an outage. Twelve replays were identical, and the other four named lost rounds.
+
 ## Not checked
 
 Large fleets, ssh, a real loss of power, the replacement of a host at a new address, metrics, the pages, sweeps, stepping, rigs, FMUs, a debugger in a replay, and a trace's content. The controller's seven promises were taken from gridsieve's own judge, but for isolations.
