@@ -1,6 +1,6 @@
 # The review of changed tests
 
-The work on 0.5.0 changed or removed many tests. A model that wrote none of it read each such change since 769293bb, and the whole change to the judge. The classes are model-labelled:
+The work on 0.5.0 changed or removed many tests. A model that wrote none of it read each such change from 769293bb to 0cbc578a, and the whole change to the judge. The classes are model-labelled:
 
 **a**: deleted with the code that it tested. **b**: replaced by one as strict. **c**: an intended change of behaviour. **d**: weakened.
 
