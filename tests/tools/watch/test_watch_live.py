@@ -69,7 +69,23 @@ def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell,
     assert isolations(again) == isolations(live) != set()
 
 
-def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(shell, browser, monkeypatch):
+HOST_0_LISTENS_LAST = """
+import time
+from gridsieve.engine.live.operator import OperatorServer
+def late(self, folder, out=None, open=OperatorServer.open):
+    if not folder.name.startswith("host-"):
+        time.sleep(1)
+    return open(self, folder, out)
+OperatorServer.open = late
+"""
+
+
+@pytest.mark.parametrize("patch", ["", HOST_0_LISTENS_LAST], ids=["as it comes", "guests first"])
+def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(
+    shell, browser, monkeypatch, patch
+):
+    (shell.folder / "sitecustomize.py").write_text(patch)
+    monkeypatch.setenv("PYTHONPATH", str(shell.folder))
     expect.set_options(timeout=30_000)
     monkeypatch.setenv("GRIDSIEVE_SECRET", "a secret for the tests alone")
     hosts, page = ("--hosts", ",".join(LOOPBACKS), "--port", free_port()), browser.new_page()

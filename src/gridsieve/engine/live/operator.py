@@ -136,8 +136,8 @@ class Feed:
     A segment is cut four times a second. Nothing that the reader does can delay a round.
     """
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, *, or_guest: bool = True) -> None:
+        self._folder, self._or_guest = folder, or_guest
         self._connection: Connection | None = None
         self._last: dict[int, SegmentKey] = {}
         self._ended = self._has_asked = False
@@ -150,7 +150,7 @@ class Feed:
         segments: list[Segment] = []
         try:
             if self._connection is None and not self._ended:
-                self._connection = _connect(self._folder)
+                self._connection = _connect(self._folder, or_guest=self._or_guest)
             if self._connection and not self._has_asked:
                 self._connection.send_bytes(msgspec.msgpack.encode(Wish(self._last, drawn or {})))
                 self._has_asked = True
@@ -193,9 +193,10 @@ def _path_address(out: Path) -> str:
     return f"\0gridsieve/{os.geteuid()}/{digest}"
 
 
-def _connect(folder: Path) -> Connection:
-    parts = [(_address, own) for own in (folder, *sorted(folder.glob("host-*")))]
-    for address, own in (*parts, (_path_address, folder)):
+def _connect(folder: Path, *, or_guest: bool = True) -> Connection:
+    """To host 0. A guest on this machine takes orders as well, and may be listening sooner."""
+    guests = [(_address, own) for own in sorted(folder.glob("host-*"))] + [(_path_address, folder)]
+    for address, own in [(_address, folder), *(guests if or_guest else [])]:
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
             timeval = struct.pack("ll", math.ceil(TAKING_S), 0)
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)

@@ -70,7 +70,7 @@ class PageServer:
         while not (self._folder / "scenario.toml").exists():
             await asyncio.sleep(_POLL_S)
         self._fleet = fleet = FleetView(read_resolved(self._folder / "scenario.toml"))
-        feed = operator.Feed(self._folder)
+        feed = operator.Feed(self._folder, or_guest=False)
         heard: dict[int, float] = {}  # by host
         while True:
             since = time.monotonic() - _ABSENT_S
