@@ -31,3 +31,18 @@ A worker's two cores are no longer neighbors. With two, the test that no control
 One file chose its single core when it was imported, and so pinned three tests of any worker to the machine's last core. It now chooses when the test runs.
 
 **Not done.** One wheel for both installs of Python 3.11 would save CPU but no time, since the builds run side by side. No test was removed, shortened or retried.
+
+## The result
+
+| run | the machine | minutes | outcome |
+|---|---|---|---|
+| 0.4.0 | idle | 37 to 39 | passed |
+| Just after these changes | a load of 100 to over 2,000, with syncs of up to 3 s | 26 | About 55 tests on the wall clock failed, most as an injected event was saved too late. |
+| 2447162e | a load of 15 to 60 | 16 | Three tests failed: two that an edit had outdated, and [a real race](bugs/the-live-page-followed-a-guest.md). |
+| 08dd2936 | idle, but for one build and a few scripts in its first minutes | 13.5 | passed |
+
+In the last, the builds and the lint took 2.3 minutes, the 9,078 tests without a clock 5.8 in each environment, and the 572 on the wall clock 5.4. 0.4.1 had 8,515 and 534.
+[The review](the-review-of-changed-tests.md) lists the tests that went with their code.
+
+**Missed.** `make quick` took 4 minutes and 40 s on 32 idle cores, without a compile, where three were wanted. Its tests took 231 s, which is 9,078 tests of a mean of 0.5 s of CPU, with no few to blame. Running the lint beside them would save about 50 s.
+The tests on the wall clock do not stand an overloaded disk, and CI has only 90 s to spare.

@@ -83,3 +83,17 @@ These are four hosts of 8 cores and 500 controllers each, for 30 s of grid time 
 Steal fell from run to run, and 0.4.0 went first, so this shows no gain of 0.4.1.
 
 **A lead that I did not follow:** the p99 of rounds to isolation rose with steal here, although time waited, and it did not on the 20 machines. These hosts shared one disk, and an isolation counts once it is synced.
+
+## After the tape and sections
+
+The same four hosts ran 20 s of grid time, with 0.4.0 and 08dd2936 in turn, on the seeds 5701 to 5703. That commit also measures loss within a host. The machine's own host was busy, so these do not compare with the runs above.
+
+| | 0.4.0 | 08dd2936 |
+|---|---|---|
+| µs a round | 132, 131, 145 | 148, 130, 151 |
+| Steal, % | 1.6, 0.5, 16 | 2.1, 0.5, 6.6 |
+| Controllers, % of the cores' time | 73, 72, 68 | 79, 73, 78 |
+| Plants and monitor, % | 4.9, 4.6, 5.9 | 7.0, 4.6, 7.0 |
+| p99 of the rounds to isolation | 7, 7, 5 | 5, 5.5, 5 |
+
+The pairs differ by 12%, 0% and 4%. The quietest pair shows no cost, but three such pairs cannot rule out one of several percent. Measure it again on a quiet machine before any speed work.

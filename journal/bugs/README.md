@@ -646,6 +646,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The live page said "Live" of a dead run, and "ended" of a running one](live-page-says-live-of-a-dead-run.md)
 - [The live page sent a hijack again on Enter, and crashed a node for too short a time](live-page-sends-what-was-not-asked.md)
 - [The live page offered its buttons before the run had started](live-page-took-clicks-before-the-run-began.md)
+- [The live page followed a guest on the same machine, and lacked its proofs](the-live-page-followed-a-guest.md)
 - [Lives that were too short to join added up, and broke `caught`](lives-too-short-to-join-broke-caught.md)
 - [A `load` event still erased a generation profile if the bus had a `load_factor`](load-event-erases-generation-beside-a-factor.md)
 - [A `load_factor` for `all` scaled a generation profile](load-factor-for-all-scales-a-generation-profile.md)
