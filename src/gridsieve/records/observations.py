@@ -214,9 +214,18 @@ class Offered(Seen, frozen=True):
 
 
 class OrderPosted(Seen, frozen=True):
-    """Every worker that runs has the order from this round on."""
+    """Every worker of the island that runs has the injected event from this round on."""
 
     order: int
+    island: int = -1
+
+
+class Prolonged(Seen, frozen=True):
+    """An event was over before the island could run it. It runs from this round on instead."""
+
+    event: int
+    island: int
+    until: int
 
 
 class Broken(OfNode, frozen=True):
@@ -330,6 +339,7 @@ Observation = (
     | Offered
     | Thinned
     | OrderPosted
+    | Prolonged
     | Broken
     | Note
     | Isolated

@@ -6,19 +6,15 @@ from collections.abc import Sequence
 from io import BytesIO
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from gridsieve._native.udp import Port
-from gridsieve.records.agenda import Agenda
-from gridsieve.records.orders import EventName, Injected, Numbered
 from gridsieve.scenario.model import Event
 
 
 class Amendment(NamedTuple):
     """A new event, or a new end for the hijack of that number."""
 
-    number: int  # what this start of the host calls it
-    rank: int  # its place among the events of its round, which is the same on every host
+    number: int  # its index in the scenario
+    rank: int  # its place among the events of its round
     event: Event
 
 
@@ -28,39 +24,6 @@ class Order(NamedTuple):
     number: int  # above that of every earlier order
     events: dict[int, list[Amendment]]  # by island
     reinstatements: dict[int, bytes]  # by worker, sealed with its key: they may hold new keys
-
-
-class Numbering:
-    """Numbers events as they come. If they come in order, each number is its final index."""
-
-    def __init__(self, planned: list[Event]) -> None:
-        self._agenda = Agenda(planned)
-        self._count = len(planned)
-        self._given = {
-            name: Amendment(index, index, planned[index])
-            for name, index in self._agenda.indexes.items()
-        }
-
-    def add(self, injected: Injected) -> tuple[list[Numbered], list[Amendment]]:
-        """The new numbers, with the event's own first, and all that the workers must be told."""
-        agenda, own = self._agenda, EventName(injected.id, injected.event.at)
-        numbered, amendments = [], []
-        for name, event in ({own: None} | agenda.add([injected])).items():
-            old = self._given.pop(name, None)
-            if old is not None and (event is None or event.nodes != old.event.nodes):
-                amendments.append(old._replace(event=replace(old.event, until=old.event.at)))
-                old = None
-            if event is None:
-                continue
-            if old is None:
-                new = Amendment(self._count, agenda.ranks[agenda.indexes[name]], event)
-                numbered.append(Numbered(new.number, name))
-                self._count += 1
-            else:
-                new = old._replace(event=event)
-            amendments += [new] * (new != old)
-            self._given[name] = new
-        return numbered, amendments
 
 
 class Move(NamedTuple):
