@@ -290,6 +290,15 @@ class Snapshot(Seen, frozen=True):
     data: bytes | None  # None: it gave none this time
 
 
+class Stored(Seen, frozen=True):
+    """A controller has written these pages of its store."""
+
+    island: int
+    place: int
+    pages: dict[int, bytes]  # by number, each without the zeros at its end
+    is_whole: bool = False  # it has opened the store, whose other pages are blank
+
+
 class Judged(Seen, frozen=True):
     """A checkpoint of an island's judge, which had taken the rounds before this one."""
 
@@ -348,6 +357,7 @@ Observation = (
     | Contact
     | Failed
     | Snapshot
+    | Stored
     | Judged
     | CpuSpent
 )

@@ -26,18 +26,18 @@ class Outlet:
         self.file = file
         self.copy: MemoryFile | None = None  # which gets each write too
         self._calls: list[Call] | None = None
-        self._path = ""
+        self.path = ""
         self._descriptor = -1
 
     def defer(self, calls: list[Call]) -> None:
         if isinstance(self.file, RealFile):
-            self._calls, self._path = calls, str(self.file.path)
+            self._calls, self.path = calls, str(self.file.path)
 
     def write(self, offset: int, data: bytes) -> None:
         if self._calls is None:
             self.file.write(offset, data)
         else:
-            self._calls.append((self._path, self._fileno(), offset, data))
+            self._calls.append((self.path, self._fileno(), offset, data))
         if self.copy is not None:
             self.copy.write(offset, data)
 
@@ -45,7 +45,7 @@ class Outlet:
         if self._calls is None:
             self.file.sync()
         else:
-            self._calls.append((self._path, self._fileno(), 0, None))
+            self._calls.append((self.path, self._fileno(), 0, None))
 
     def anchor(self) -> None:
         """Like opening the file, this is left to a commit only if a real disk refused it before."""
@@ -103,6 +103,14 @@ class Drive:
         """From now on, only list there the writes and syncs that would wait for a real disk."""
         for outlet in (self._store, self._synced, self._early):
             outlet.defer(calls)
+
+    def pages_in(self, calls: list[Call]) -> dict[int, bytes]:
+        """What those deferred calls write to the store: by page, without the zeros at its end."""
+        return {
+            offset // store.PAGE: data.rstrip(b"\0")
+            for path, _, offset, data in calls
+            if data is not None and path == self._store.path
+        }
 
     def sync(self, opened: store.Store) -> None:
         """Sync the store, and remember that it was synced."""

@@ -186,6 +186,8 @@ class ThreadWriter(Writer):
     ) -> None:
         super().__init__(kit, drive, first)
         self.tape = NodeTape.unused()
+        # It hears of each write as that goes to the disk: its round, and its pages.
+        self.on_write: Callable[[int, dict[int, bytes]], object] | None = None
         self._calls: list[Call] = []
         drive.defer(self._calls)
         self._thread = thread
@@ -233,6 +235,8 @@ class ThreadWriter(Writer):
         self._delayed = round < self._due
         if self._written and not self._delayed:
             self._begin_sync()
+        if self.on_write is not None and (pages := self._drive.pages_in(self._calls)):
+            self.on_write(self._store.round, pages)
         self._timer.begin()
         self._thread.start(self._calls)
         self._calls.clear()

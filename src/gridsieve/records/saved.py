@@ -1,0 +1,136 @@
+"""What an island goes on from after a takeover: its controllers' stores and its plant's state.
+
+Each segment has what has changed in the rounds that it counts, and a checkpoint has all of it.
+Nothing of a later round is in either, since that round may turn out to be void.
+"""
+
+from collections import defaultdict, deque
+
+from msgspec import Struct
+
+from gridsieve.records import raw, store
+from gridsieve.records.observations import Snapshot, Stored
+from gridsieve.records.segment import PLANT, Rows
+from gridsieve.scenario.model import Island
+from gridsieve.system.rounds import NEVER
+
+Pages = dict[int, bytes]  # of a store, by number, each without the zeros at its end
+
+
+class Saved(Struct, omit_defaults=True):
+    """One island's part of a segment. Its controllers are given by their places."""
+
+    island: int
+    is_whole: bool = False
+    pages: dict[int, Pages] = {}  # an empty page has become blank
+    early: dict[int, Pages] = {}  # each store after its first commit, for a crash with an old disk
+    snapshot: bytes | None = None  # of the user's own plant
+    snapshot_round: int = NEVER  # of the newest, unless the plant has stopped giving them
+    rows: list[Rows] = []  # the plant's, in a checkpoint. Else the segment's own rows will do.
+
+
+class IslandState:
+    """It begins as that of an island which has not run."""
+
+    def __init__(self, number: int, island: Island) -> None:
+        self.number = number
+        self.snapshot: bytes | None = None
+        self.snapshot_round = NEVER
+        self._row_bytes = raw.plant_size(island)
+        self._rows: dict[int, bytes] = {}  # the plant's, by round
+        self._stores: dict[int, Pages] = defaultdict(dict)
+        self._early: dict[int, Pages] = {}
+        self._ahead: dict[int, deque[Stored | Snapshot]] = defaultdict(deque)  # by place, or PLANT
+
+    def add(self, saved: Saved) -> None:
+        """From the log, beginning with a checkpoint."""
+        if saved.is_whole:
+            self._stores.clear()
+        for place, pages in saved.pages.items():
+            self._write(place, pages)
+        self._early |= saved.early
+        if saved.snapshot is not None:
+            self.snapshot = saved.snapshot
+        self.snapshot_round = saved.snapshot_round
+        for rows in saved.rows:
+            self.add_rows(rows)
+
+    def add_rows(self, rows: Rows) -> None:
+        """Of its plant."""
+        size = self._row_bytes
+        for round, at in enumerate(range(0, len(rows.data), size), rows.first_round):
+            self._rows[round] = rows.data[at : at + size]
+
+    def expect(self, seen: Stored | Snapshot) -> None:
+        """From a running worker. It takes effect once its round counts."""
+        self._ahead[seen.place if isinstance(seen, Stored) else PLANT].append(seen)
+
+    def advance(self, rounds: int) -> Saved:
+        """Let the rounds before this one count. Returns what that has changed."""
+        changes = Saved(self.number)
+        for place, ahead in self._ahead.items():
+            while ahead and ahead[0].round < rounds:
+                seen = ahead.popleft()
+                if isinstance(seen, Stored):
+                    self._store(place, seen, changes)
+                elif seen.data is None:
+                    self.snapshot_round = NEVER
+                else:
+                    self.snapshot = changes.snapshot = seen.data
+                    self.snapshot_round = seen.round
+        changes.snapshot_round = self.snapshot_round
+        oldest = min(self.snapshot_round, max((at for at in self._rows if at < rounds), default=0))
+        self._rows = {round: row for round, row in self._rows.items() if round >= oldest}
+        return changes
+
+    def whole(self) -> Saved:
+        """A checkpoint. Call ``advance`` first."""
+        pages = {place: dict(own) for place, own in self._stores.items()}
+        rows = [Rows(self.number, PLANT, round, row) for round, row in sorted(self._rows.items())]
+        return Saved(
+            self.number, True, pages, dict(self._early), self.snapshot, self.snapshot_round, rows
+        )
+
+    def plant_rows(self, rounds: int) -> list[Rows]:
+        """Those before that round. ``advance`` drops those that a restart does not need."""
+        counted = sorted(round for round in self._rows if round < rounds)
+        return [Rows(self.number, PLANT, round, self._rows[round]) for round in counted]
+
+    def images(self) -> dict[int, bytes]:
+        """The stores that hold anything, by place."""
+        return {place: image_of(pages) for place, pages in self._stores.items() if pages}
+
+    def early_images(self) -> dict[int, bytes]:
+        return {place: image_of(pages) for place, pages in self._early.items()}
+
+    def replace(self, place: int, image: bytes) -> None:
+        self._stores[place] = pages_of(image)
+
+    def _store(self, place: int, seen: Stored, changes: Saved) -> None:
+        held = self._stores[place]
+        written = (dict.fromkeys(held, b"") if seen.is_whole else {}) | seen.pages
+        if changed := {at: page for at, page in written.items() if page != held.get(at, b"")}:
+            self._write(place, changed)
+            changes.pages.setdefault(place, {}).update(changed)
+        if held and place not in self._early:
+            self._early[place] = changes.early[place] = dict(held)
+
+    def _write(self, place: int, pages: Pages) -> None:
+        held = self._stores[place]
+        for number, page in pages.items():
+            if page:
+                held[number] = page
+            else:
+                held.pop(number, None)
+
+
+def pages_of(image: bytes) -> Pages:
+    """Those that are not blank."""
+    starts = range(0, len(image), store.PAGE)
+    pages = (image[start : start + store.PAGE].rstrip(b"\0") for start in starts)
+    return {number: page for number, page in enumerate(pages) if page}
+
+
+def image_of(pages: Pages) -> bytes:
+    numbers = range(max(pages, default=-1) + 1)
+    return b"".join(pages.get(number, b"").ljust(store.PAGE, b"\0") for number in numbers)
