@@ -83,6 +83,11 @@ class IslandState:
         self._rows = {round: row for round, row in self._rows.items() if round >= oldest}
         return changes
 
+    def go_on_from(self, first: int) -> None:
+        """The rows of this round and of later ones are void."""
+        self._rows = {round: row for round, row in self._rows.items() if round < first}
+        self.advance(first)
+
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
         pages = {place: dict(own) for place, own in self._stores.items()}

@@ -71,12 +71,9 @@ class Drive:
     @classmethod
     def real(cls, out: Path, node: str, stem: Path, run: str) -> "Drive":
         """The store in ``out/state/NODE``, with the simulator's own files named after ``stem``."""
-        return cls(
-            RealFile(out / "state" / node / store.FILE_NAME, out),
-            RealFile(stem.with_suffix(".synced"), stem),
-            RealFile(stem.with_suffix(".early"), stem),
-            store.label(run, node),
-        )
+        file, synced, early = paths_of(out, node, stem)
+        label = store.label(run, node)
+        return cls(RealFile(file, out), RealFile(synced, stem), RealFile(early, stem), label)
 
     def look(self) -> Found:
         """At its last write. An error of the disk is left for ``mount`` to meet."""
@@ -149,6 +146,12 @@ class Drive:
 
     def _mark(self, opened: store.Store) -> None:
         self._synced.write(0, opened.sequence.to_bytes(8, "little"))
+
+
+def paths_of(out: Path, node: str, stem: Path) -> tuple[Path, Path, Path]:
+    """Of a real drive: the store, the number of its last synced write, and its early copy."""
+    file = out / "state" / node / store.FILE_NAME
+    return file, stem.with_suffix(".synced"), stem.with_suffix(".early")
 
 
 def _drop_after(image: bytes, sequence: int) -> bytes:
