@@ -1,4 +1,4 @@
-"""The bulk of a segment: its rows, notes, stores and snapshots, packed by column.
+"""The bulk of a segment: its rows, notes and stores, packed by column.
 
 Rows, claims, traces and scores are each laid end to end by island and then by node, so that a
 value mostly follows that of the round before, and any islands can be unpacked by themselves.
@@ -20,7 +20,7 @@ from gridsieve.records import layouts, packing, rounding
 from gridsieve.records.parcel import Parcel, Records
 from gridsieve.records.raw import first_round
 from gridsieve.records.rounding import STEP, Floats
-from gridsieve.records.segment import PLANT, Rows, Segment, SegmentKey
+from gridsieve.records.segment import PLANT, Rows, Saved, Segment, SegmentKey
 from gridsieve.system.rounds import NEVER
 
 _FLOAT = np.dtype([("value", "<f8")])
@@ -40,7 +40,8 @@ class _Records(msgspec.Struct, array_like=True):
 class _Rest(msgspec.Struct, array_like=True):
     notes: list[tuple[int, bytes]]  # the lines of JSON
     stores: list[tuple[int, int, bytes]]
-    snapshots: list[tuple[int, bytes]]
+    unused: msgspec.Raw = msgspec.Raw(b"\x90")  # older formats have snapshots here
+    saved: list[Saved] = []
 
 
 class _Bulk(msgspec.Struct, array_like=True):
@@ -75,7 +76,7 @@ def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
     scores, score_names = _scores(texts)
     bulk = _Bulk(
         segment.thinned,
-        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, segment.snapshots))),
+        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, saved=segment.saved))),
         _pack(claims, layouts.CLAIM, sizes, rounding.round_claims),
         _pack(traces, layouts.TRACE, (), dict),
         checksums,
@@ -164,7 +165,7 @@ def _parcels(bulk: _Bulk, islands: Container[int], segment: Segment) -> dict[int
     segment.tabled, segment.checkpoints = bulk.tabled, bulk.checkpoints
     rest = msgspec.msgpack.decode(packing.expand(bulk.rest), type=_Rest)
     segment.stores = [store for store in rest.stores if store[0] in islands]
-    segment.snapshots = [snapshot for snapshot in rest.snapshots if snapshot[0] in islands]
+    segment.saved = [saved for saved in rest.saved if saved.island in islands]
     found: dict[int, Parcel] = defaultdict(lambda: Parcel(score_names=bulk.score_names))
     spans = _spans(bulk, islands)
     _add_rows(found, bulk, spans[:, spans[1] != PLANT])

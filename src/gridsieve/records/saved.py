@@ -6,27 +6,11 @@ Nothing of a later round is in either, since that round may turn out to be void.
 
 from collections import defaultdict, deque
 
-from msgspec import Struct
-
 from gridsieve.records import raw, store
 from gridsieve.records.observations import Snapshot, Stored
-from gridsieve.records.segment import PLANT, Rows
+from gridsieve.records.segment import PLANT, Pages, Rows, Saved
 from gridsieve.scenario.model import Island
 from gridsieve.system.rounds import NEVER
-
-Pages = dict[int, bytes]  # of a store, by number, each without the zeros at its end
-
-
-class Saved(Struct, omit_defaults=True):
-    """One island's part of a segment. Its controllers are given by their places."""
-
-    island: int
-    is_whole: bool = False
-    pages: dict[int, Pages] = {}  # an empty page has become blank
-    early: dict[int, Pages] = {}  # each store after its first commit, for a crash with an old disk
-    snapshot: bytes | None = None  # of the user's own plant
-    snapshot_round: int = NEVER  # of the newest, unless the plant has stopped giving them
-    rows: list[Rows] = []  # the plant's, in a checkpoint. Else the segment's own rows will do.
 
 
 class IslandState:

@@ -7,7 +7,6 @@ from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from gridsieve.records import orders
 from gridsieve.records.raw import FOLDER, LOG_NAMES, OPENED, OUTPUTS
 from gridsieve.system import folders
 
@@ -32,6 +31,7 @@ TABLED = "tabled"
 PART = "part.json"
 RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
+INJECTED = "injected.hex"  # of an older release
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
@@ -43,7 +43,8 @@ _KEPT = (
     OUTPUTS,
     TABLED,
     GIVEN,
-    orders.FILE_NAME,
+    "ledger",
+    INJECTED,
     f"{folders.DRAFT}*",
     *_STORE_COPIES,
 )

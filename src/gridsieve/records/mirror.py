@@ -1,0 +1,294 @@
+"""A folder's copy of the run's store. On one machine, it is the store itself.
+
+``records/ledger`` has the entries, each after its length in 4 bytes. The frames of a confirmed
+segment are in the log files, and a receipt with the rest of that segment follows them. So the
+judge and ``gather`` read only what counts, and a long run needs few files.
+"""
+
+import asyncio
+import os
+from bisect import bisect_right
+from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+from threading import Lock
+from typing import NamedTuple, ParamSpec, TypeVar
+
+from msgspec import Struct, msgpack
+
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.ledger.entries import Segment, Tombstone, decode_entry, decode_segment, encode
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import LEDGER, Damaged, Name, Store, Voter
+from gridsieve.records import log
+from gridsieve.records.payload import Payload
+from gridsieve.records.raw import FOLDER
+from gridsieve.system import folders
+
+_LENGTH_BYTES = 4
+_AT_ONCE = 16  # segments that are fetched
+_RECENT = 256  # segments that are found without a search of their file
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _Receipt(Struct, array_like=True):
+    frames: int
+    rest: Segment | Tombstone
+
+
+class _Filed(NamedTuple):
+    frames: list[log.LogEntry]
+    receipt: log.LogEntry
+
+    def content(self) -> Segment | Tombstone:
+        rest = msgpack.decode(self.receipt.packed_outline(), type=_Receipt).rest
+        if isinstance(rest, Tombstone):
+            return rest
+        frames, outcomes = (
+            [one.frame() for one in self.frames],
+            Payload.decode(rest.payload).outcomes,
+        )
+        return Segment(rest.progress, Payload(frames, outcomes).encode())
+
+
+class Mirror(Store):
+    """The caller holds the folder's lock. A failure of this disk is a ``SimulatorError``."""
+
+    def __init__(self, folder: Path, inner: Store | None) -> None:
+        self._folder, self._inner = folder, inner
+        self._lock = Lock()
+        self._entries: list[bytes] | None = None
+        self._logs: dict[str, _WritersLog] = {}
+
+    async def create(self, name: Name, value: bytes) -> bytes:
+        if self._inner is None:
+            return await self._do(self._create, name, value)
+        standing = await self._inner.create(name, value)
+        if standing == value or name.series == LEDGER:
+            await self._do(self._add, name, standing)
+        return standing
+
+    async def get(self, name: Name) -> bytes | None:
+        if self._inner is None:
+            return await self._do(self._get, name)
+        value = await self._inner.get(name)
+        if value is not None and name.series == LEDGER:
+            await self._do(self._add, name, value)
+        return value
+
+    async def has(self, name: Name) -> bool:
+        if self._inner is None:
+            return name.number < await self._do(self._length, name.series)
+        return await self._inner.has(name)
+
+    async def length(self, series: str, known: int = 0) -> int:
+        if self._inner is None:
+            return await self._do(self._length, series)
+        return await self._inner.length(series, known)
+
+    async def first_voters(self) -> list[Voter]:
+        return await self._inner.first_voters() if self._inner else []
+
+    async def fetch_spans(self, ledger: Ledger, islands: Collection[int] | None = None) -> None:
+        """Copy what the folder lacks of the ledger, and of these islands' spans.
+
+        By default, that is all of them, and also the logs that may still grow.
+        """
+        if (inner := self._inner) is None:
+            return
+        for number, entry in enumerate(list(ledger.entries)):
+            name = Name(LEDGER, number)
+            await self._do(self._add, name, encode(name, entry))
+        wanted: dict[str, set[int]] = {id: set() for id in ledger.writers}
+        for number in range(len(ledger.islands)) if islands is None else islands:
+            for span in ledger.islands[number].spans:
+                wanted[span.writer].update(span.segments)
+        for writer in list(ledger.live()) if islands is None else ():
+            if writer.owns:
+                wanted[writer.id].update(range(await inner.length(writer.id)))
+        for id, numbers in wanted.items():
+            held = await asyncio.to_thread(_numbers, self._folder, id) if numbers else set()
+            names = [Name(id, number) for number in sorted(numbers - held)]
+            for first in range(0, len(names), _AT_ONCE):
+                batch = names[first : first + _AT_ONCE]
+                values = await asyncio.gather(*map(inner.fetch, batch))
+                for name, value in zip(batch, values, strict=True):
+                    await self._do(self._add, name, value)
+
+    async def _do(self, work: Callable[P, T], *args: P.args, **keywords: P.kwargs) -> T:
+        """An ``OSError`` would pass for that of a store which may answer again."""
+
+        def locked() -> T:
+            with self._lock:
+                return work(*args, **keywords)
+
+        try:
+            return await asyncio.to_thread(locked)
+        except OSError as error:
+            raise SimulatorError(f"{error.filename or self._folder}: {error.strerror}") from error
+
+    def _create(self, name: Name, value: bytes) -> bytes:
+        if (standing := self._get(name)) is not None:
+            return standing
+        self._add(name, value)
+        return value
+
+    def _get(self, name: Name) -> bytes | None:
+        if name.number >= self._length(name.series):
+            return None
+        if name.series == LEDGER:
+            return self._ledger()[name.number]
+        if (filed := self._log(name.series).find(name.number)) is None:
+            raise Damaged(f"{self._folder / FOLDER}: the log has lost its segment {name}")
+        return encode(name, filed.content())
+
+    def _length(self, series: str) -> int:
+        return len(self._ledger()) if series == LEDGER else self._log(series).length()
+
+    def _add(self, name: Name, value: bytes) -> None:
+        if name.series != LEDGER:
+            return self._log(name.series).append(name.number, decode_segment(name, value))
+        entries, path = self._ledger(), _ledger_file(self._folder)
+        if name.number < len(entries) and entries[name.number] != value:
+            raise InputError(f"{path}: this is the ledger of another run")
+        if name.number == len(entries):
+            decode_entry(name.number, value)
+            folders.make(path.parent)
+            with folders.naming(path), path.open("ab") as file:
+                file.truncate(sum(_LENGTH_BYTES + len(one) for one in entries))  # a torn end
+                file.write(len(value).to_bytes(_LENGTH_BYTES) + value)
+                file.flush()
+                os.fdatasync(file.fileno())
+            if not entries:
+                folders.sync_path(path.parent)
+            entries.append(value)
+
+    def _ledger(self) -> list[bytes]:
+        if self._entries is None:
+            values = list(_values(self._folder))
+            intact = len(_intact(values))
+            if self._inner is None and intact < len(values) - 1:
+                raise Damaged(f"{_ledger_file(self._folder)}: entry {intact} is damaged")
+            if values:  # whoever wrote the last may have died before its sync
+                folders.sync_path(_ledger_file(self._folder))
+            self._entries = values[:intact]
+        return self._entries
+
+    def _log(self, writer: str) -> "_WritersLog":
+        if writer not in self._logs:
+            self._logs[writer] = _WritersLog(self._folder, writer, sync=self._inner is None)
+        return self._logs[writer]
+
+
+class _WritersLog:
+    """Only a folder that is the store itself is searched, and there the numbers have no holes."""
+
+    def __init__(self, folder: Path, writer: str, *, sync: bool) -> None:
+        self._folder, self._series, self._sync = folder, int(writer, 16), sync
+        self._file: log.Log | None = None
+        self._length: int | None = None
+        self._recent: dict[int, _Filed] = {}
+        self._firsts: dict[Path, int] = {}  # each file's first receipt
+
+    def append(self, number: int, content: Segment | Tombstone) -> None:
+        frames = []
+        if isinstance(content, Segment):
+            payload = Payload.decode(content.payload)
+            frames = payload.frames
+            content = Segment(content.progress, Payload(outcomes=payload.outcomes).encode())
+        self._file = self._file or log.Log(self._folder, self._series, sync=self._sync)
+        receipt = log.receipt(number, msgpack.encode(_Receipt(len(frames), content)))
+        *entries, last = self._file.append(*frames, receipt)
+        self._recent[number], self._length = _Filed(entries, last), number + 1
+        self._recent.pop(number - _RECENT, None)
+
+    def length(self) -> int:
+        if self._length is None:
+            self._length = 0
+            for _, path in self._files()[-1:]:
+                folders.sync_path(path)  # its writer may have died before it did that
+                self._length = max(_search(path)) + 1
+        return self._length
+
+    def find(self, number: int) -> _Filed | None:
+        if number in self._recent:
+            return self._recent[number]
+        files = self._files()
+        at = bisect_right(files, number, key=lambda file: file[0])
+        return _search(files[at - 1][1]).get(number) if at else None
+
+    def _files(self) -> list[tuple[int, Path]]:
+        for path in set(log.files(self._folder, self._series)) - self._firsts.keys():
+            if first := next(_filed(path), None):
+                self._firsts[path] = first[0]
+        return sorted((first, path) for path, first in self._firsts.items())
+
+
+def read_ledger(folder: Path) -> Ledger:
+    """As far as the folder has it, and it is intact."""
+    ledger = Ledger()
+    update_ledger(folder, ledger)
+    return ledger
+
+
+def update_ledger(folder: Path, ledger: Ledger) -> None:
+    with suppress(Damaged):
+        for number, value in enumerate(_values(folder)):
+            if number == len(ledger):
+                ledger.apply(decode_entry(number, value))
+
+
+def _ledger_file(folder: Path) -> Path:
+    return folder / FOLDER / LEDGER
+
+
+def _values(folder: Path) -> Iterator[bytes]:
+    path = _ledger_file(folder)
+    data, at = path.read_bytes() if path.is_file() else b"", 0
+    while at < len(data):
+        start = at + _LENGTH_BYTES
+        if (at := start + int.from_bytes(data[at:start])) == start:  # zeros, after a power loss
+            return
+        yield data[start:at]
+
+
+def _intact(values: list[bytes]) -> list[bytes]:
+    for number, value in enumerate(values):
+        try:
+            decode_entry(number, value)
+        except Damaged:
+            return values[:number]
+    return values
+
+
+def _numbers(folder: Path, writer: str) -> set[int]:
+    return {number for path in log.files(folder, int(writer, 16)) for number, _ in _filed(path)}
+
+
+def _search(path: Path) -> dict[int, _Filed]:
+    status = path.stat()
+    return _searched(path, (status.st_ino, status.st_size))
+
+
+@lru_cache(maxsize=4)
+def _searched(path: Path, version: object) -> dict[int, _Filed]:
+    return dict(_filed(path))
+
+
+def _filed(path: Path) -> Iterator[tuple[int, _Filed]]:
+    """The segments that are whole in this file, by number."""
+    frames: list[log.LogEntry] = []
+    end = 0
+    for entry in log.entries(path, receipts=True):
+        if entry.offset != end:  # after damage
+            frames = []
+        end = entry.offset + entry.size
+        if not entry.head.is_receipt:
+            frames.append(entry)
+            continue
+        if msgpack.decode(entry.packed_outline(), type=_Receipt).frames == len(frames):
+            yield entry.head.key.number, _Filed(frames, entry)
+        frames = []
