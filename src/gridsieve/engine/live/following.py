@@ -1,0 +1,227 @@
+"""Follows the hosts' logs for an operator, and passes on only what can no longer be lost.
+
+A segment is read once it is confirmed. What it says of a round waits until that round counts, and
+is dropped if the round turns out to be void.
+"""
+
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import wait as wait_for
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Final
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from gridsieve.engine.cluster.seat import Seat
+from gridsieve.engine.live.glances import WINDOW_ROUNDS, Excursion, Glance, Glancer
+from gridsieve.errors import SimulatorError
+from gridsieve.ledger.entries import Progress, Segment
+from gridsieve.ledger.state import Island, Ledger, Span, Writer
+from gridsieve.records import log
+from gridsieve.records.observations import Isolated, Marked
+from gridsieve.records.payload import Payload
+from gridsieve.records.raw import plant_size
+from gridsieve.records.saved import IslandState
+from gridsieve.records.segment import PLANT, Rows
+from gridsieve.scenario.model import Scenario
+
+TOPIC: Final = "glances"
+_AT_ONCE: Final = 64  # segments
+_READERS: Final = 16
+_PATIENCE_S: Final = 0.05  # a log that takes longer to read is left for the next poll
+
+
+class Look(Struct):
+    first: int  # segment
+    with_rows: bool
+
+
+class Logs:
+    """Any writer's confirmed segments, for any thread."""
+
+    def __init__(self, scenario: Scenario, seat: Seat) -> None:
+        self._scenario, self._seat, self._glancer = scenario, seat, Glancer(scenario)
+
+    def answer(self, request: bytes) -> bytes:
+        """To another host, about this one's log."""
+        seat = self._seat
+        writer, look = msgpack.decode(request, type=tuple[str, Look])
+        return msgpack.encode(self._read(seat.ledger.writers[writer], look))
+
+    def glances(self, writer: Writer, look: Look) -> list[Glance]:
+        """Raises ``OSError`` or ``SimulatorError`` if neither its host nor the store has them."""
+        if writer.live and writer.id != self._seat.writer:
+            with suppress(OSError):
+                answer = self._seat.call(writer.id, TOPIC, msgpack.encode((writer.id, look)))
+                return msgpack.decode(answer, type=list[Glance])
+        return self._read(writer, look)
+
+    def spans(self, number: int) -> list[Span]:
+        """The island's, with as much of its open epoch as is confirmed."""
+        seat = self._seat
+        ledger = seat.ledger
+        island = ledger.islands[number]
+        spans, owner, epoch = list(island.spans), island.owner, island.epoch
+        if owner is not None and (end := self._length(ledger.writers[owner])):
+            for progress in seat.segment(owner, end - 1).progress:
+                if (progress.island, progress.epoch) == (number, epoch):
+                    spans.append(Span(owner, end, progress))
+        return spans
+
+    def plant_rows(self, island: int, since: int) -> list[Rows]:
+        """Those that count, from this round on, and no more than the page draws."""
+        size, found = plant_size(self._scenario.islands[island]), list[Rows]()
+        for span in reversed(self.spans(island)):
+            since = max(since, span.rounds.stop - WINDOW_ROUNDS)
+            if span.rounds.stop <= since:
+                break
+            for rows in self._newest_rows(island, span, since):
+                found.append(replace(rows, data=rows.data[: _room(rows, span) * size]))
+        return found[::-1]
+
+    def stores(self, island: int) -> dict[int, bytes]:
+        """Its controllers' stores after the last round that counts, by place."""
+        state = IslandState(island, self._scenario.islands[island])
+        for span in self.spans(island)[-1:]:
+            numbers = range(span.reached.checkpoint, span.end)
+            for payload in self._seat.payloads(span.writer, numbers):
+                for frame in Payload.decode(payload).frames:
+                    for saved in log.parcels(frame, {island}, rows=False)[0].saved:
+                        if saved.island == island:
+                            state.add(saved)
+        return state.images()
+
+    def _newest_rows(self, island: int, span: Span, since: int) -> Iterator[Rows]:
+        size = plant_size(self._scenario.islands[island])
+        for number in reversed(span.segments):
+            frames = Payload.decode(self._seat.segment(span.writer, number).payload).frames
+            logged = [one for frame in frames for one in log.decode(frame, {island}).rows]
+            for rows in reversed([one for one in logged if one.node == PLANT]):
+                if rows.first_round + len(rows.data) // size > since:
+                    yield rows
+                if rows.first_round <= since:
+                    return
+
+    def _read(self, writer: Writer, look: Look) -> list[Glance]:
+        numbers = range(look.first, min(self._length(writer, look.first), look.first + _AT_ONCE))
+        segments: Iterator[Segment] = (self._seat.segment(writer.id, at) for at in numbers)
+        return [self._glancer.at(one, writer.index, look.with_rows) for one in segments]
+
+    def _length(self, writer: Writer, known: int = 0) -> int:
+        if writer.end is not None:
+            return writer.end
+        if writer.id == self._seat.writer:
+            return self._seat.confirmed
+        return self._seat.length(writer.id, known)
+
+
+def _room(rows: Rows, span: Span) -> int:
+    return max(0, span.rounds.stop - rows.first_round)
+
+
+@dataclass
+class _Log:
+    taken: int = 0  # segments
+    waiting: deque[Glance] = field(default_factory=deque)
+    reading: Future[list[Glance]] | None = None
+    has_failed: bool = False  # the last reading
+    grew_at: float = field(default_factory=time.monotonic)
+
+
+class Follower:
+    """For one thread. It follows the writers that it ``wants``, each from its first segment."""
+
+    def __init__(
+        self, scenario: Scenario, logs: Logs, wants: Callable[[Writer], bool], with_rows: bool
+    ) -> None:
+        self.progress: dict[int, Progress] = {}  # by island, as far as it has been passed on
+        self._logs, self._wants, self._with_rows = logs, wants, with_rows
+        self._numbers = {island.name: number for number, island in enumerate(scenario.islands)}
+        self._followed: dict[str, _Log] = {}
+        self._held: dict[int, list[Isolated | Marked | Excursion]] = defaultdict(list)  # by island
+        self._readers = ThreadPoolExecutor(_READERS, "glances")
+
+    def close(self) -> None:
+        self._readers.shutdown(wait=False, cancel_futures=True)
+
+    def poll(self, ledger: Ledger, wait_s: float | None = _PATIENCE_S) -> list[Glance]:
+        """Each island's epochs come in order. A glance's ``progress`` has only what is new."""
+        for writer in ledger.writers.values():
+            if writer.id in self._followed or self._wants(writer):
+                self._ask(writer, self._followed.setdefault(writer.id, _Log()))
+        wait_for([one.reading for one in self._followed.values() if one.reading], wait_s)
+        found: list[Glance] = []
+        for own in self._followed.values():
+            self._receive(own)
+            while own.waiting and self._is_due(own.waiting[0], ledger):
+                found.append(self._counted(own.waiting.popleft()))
+                own.taken += 1
+        return found
+
+    def is_behind(self, ledger: Ledger) -> bool:
+        """Whether a segment that the ledger names is still to come, and can be had."""
+        spans = (span for island in ledger.islands for span in island.spans)
+        return any(map(self._lacks, spans))
+
+    def follows(self, writer: str) -> bool:
+        return writer in self._followed
+
+    def silence_s(self, writer: str) -> float:
+        own = self._followed.get(writer)
+        return time.monotonic() - own.grew_at if own else 0.0
+
+    def _ask(self, writer: Writer, own: _Log) -> None:
+        if own.reading is None and not own.waiting and own.taken != writer.end:
+            look = Look(own.taken, self._with_rows)
+            own.reading = self._readers.submit(self._logs.glances, writer, look)
+
+    def _receive(self, own: _Log) -> None:
+        if own.reading is not None and own.reading.done():
+            reading, own.reading, own.has_failed = own.reading, None, False
+            try:
+                own.waiting += reading.result()
+            except (OSError, SimulatorError):
+                own.has_failed = True
+            if own.waiting:
+                own.grew_at = time.monotonic()
+
+    def _lacks(self, span: Span) -> bool:
+        own = self._followed.get(span.writer)
+        return own is not None and own.taken < span.end and not own.has_failed
+
+    def _is_due(self, glance: Glance, ledger: Ledger) -> bool:
+        def is_next(progress: Progress, island: Island) -> bool:
+            earlier = (span for span in island.spans if span.reached.epoch < progress.epoch)
+            return island.epoch >= progress.epoch and not any(map(self._lacks, earlier))
+
+        return all(is_next(one, ledger.islands[one.island]) for one in self._new(glance))
+
+    def _new(self, glance: Glance) -> Iterator[Progress]:
+        for progress in glance.progress:
+            known = self.progress.get(progress.island)
+            if known is None or (progress.epoch, progress.rounds) > (known.epoch, known.rounds):
+                yield progress
+
+    def _counted(self, glance: Glance) -> Glance:
+        new = list(self._new(glance))
+        for progress in new:
+            known, held = self.progress.get(progress.island), self._held[progress.island]
+            if known is not None and known.epoch != progress.epoch:
+                held[:] = [one for one in held if one.round < progress.first_round]
+            self.progress[progress.island] = progress
+        for excursion in glance.excursions:
+            self._held[excursion.island].append(excursion)
+        for mark in glance.marks:
+            self._held[self._numbers[mark.node.partition("/")[0]]].append(mark)
+        counted: list[Isolated | Marked | Excursion] = []
+        for island in {progress.island for progress in glance.progress}:
+            rounds, held = self.progress[island].rounds, self._held[island]
+            counted += (one for one in held if one.round < rounds)
+            held[:] = [one for one in held if one.round >= rounds]
+        marks = [one for one in counted if not isinstance(one, Excursion)]
+        excursions = [one for one in counted if isinstance(one, Excursion)]
+        return replace(glance, progress=new, marks=marks, excursions=excursions)
