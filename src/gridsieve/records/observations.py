@@ -280,7 +280,7 @@ class Contact(Seen, frozen=True):
 
 class Failed(Seen, frozen=True):
     text: str
-    superseded: bool = False  # another start of this host has taken over
+    of_the_machine: bool = False  # so another machine would not fail likewise
 
 
 class Snapshot(Seen, frozen=True):

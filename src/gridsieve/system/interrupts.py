@@ -8,6 +8,7 @@ from contextlib import contextmanager
 
 LINGER_S = 2.0  # for the other hosts, once the user has asked to stop
 _LOOK_S = 0.005
+_ECHO_S = 0.5
 _SUSPENDED_S = 1.0  # between two looks
 _NOTICES = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
 
@@ -44,19 +45,26 @@ class Interrupts:
         """``has_notice`` comes from ``taking_notice``, which then has SIGTERM to itself."""
         self.has_notice = has_notice or bool
         self._numbers = [signal.SIGINT] if has_notice else [signal.SIGINT, signal.SIGTERM]
-        self._was_signalled = False
+        self._signalled_at: float | None = None
+        self.is_repeated = False  # by the user, and not just by a parent that passes signals on
         self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
         self.headway = 0  # how often a wait has seen progress
         self._raising = False
 
     @property
+    def is_signalled(self) -> bool:
+        return self._signalled_at is not None
+
+    @property
     def interrupted(self) -> bool:
-        return self._was_signalled or self.has_notice()
+        return self.is_signalled or self.has_notice()
 
     @contextmanager
     def listening(self) -> Iterator[None]:
         def interrupt(*_: object) -> None:
-            self._was_signalled = True
+            if self._signalled_at is None:
+                self._signalled_at = time.monotonic()
+            self.is_repeated = time.monotonic() > self._signalled_at + _ECHO_S
             if self._raising:
                 self._raising = False
                 raise KeyboardInterrupt

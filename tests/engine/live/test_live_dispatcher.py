@@ -7,15 +7,15 @@ from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from gridsieve.engine.live.peers import Peers
+from gridsieve.engine.live.timetable import Timetable
 from live_rigs import scenario
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.peers import Peers
 from gridsieve.engine.live.processes import clock
-from gridsieve.engine.live.timetable import Timetable
 from gridsieve.errors import InputError
 from gridsieve.records import orders
 from gridsieve.records.orders import Stop

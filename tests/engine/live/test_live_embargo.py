@@ -7,10 +7,10 @@ from operator import itemgetter
 from subprocess import TimeoutExpired
 
 import pytest
+from gridsieve.engine.live.embargo import Embargo
 from live_rigs import CUT_OFF, ENDLESS, hijack, scenario, stop_alone, wait_for
 
 from gridsieve.engine.live import operator
-from gridsieve.engine.live.embargo import Embargo
 from gridsieve.records import log
 from gridsieve.records.observations import Broken, Isolated, Note
 from gridsieve.records.segment import SegmentKey

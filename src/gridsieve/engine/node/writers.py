@@ -11,7 +11,7 @@ from mypy_extensions import i64
 from gridsieve._native.disk import DiskThread
 from gridsieve.engine.node.drive import Call, Drive
 from gridsieve.engine.node.taping import NodeTape
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import MachineError
 from gridsieve.faults.weather import rounds_of
 from gridsieve.records import opcodes, store
 
@@ -91,9 +91,9 @@ class Writer:
         is_made, self._ahead = setpoint == self._ahead and not notices, math.nan
         return is_made and not self._slow and not self._full
 
-    def _failure(self, error: OSError) -> SimulatorError:
+    def _failure(self, error: OSError) -> MachineError:
         path = f"{error.filename}: " if error.filename else ""
-        return SimulatorError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
+        return MachineError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
 
     def _delay_ms(self, round: int) -> float:
         delay_ms = 0.0

@@ -75,6 +75,9 @@ class Barrier:
         """The same wait for a caller that has other work: the seconds before each next look."""
         if self._clock.has_skipped(float(round) + self._phase):
             return
+        while self._clock.is_paused():
+            yield self._clock.period
+            self._clock.read()
         late = [worker for worker in self._budgets if self._holds_up(worker, round)]
         times, period, waited, look_at = self._times, self._clock.period, 0.0, _LOOK
         while late:

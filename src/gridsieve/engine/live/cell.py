@@ -1,0 +1,284 @@
+"""A cell is the islands that begin together and share one clock. This is its owner's part."""
+
+import math
+import time
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack, suppress
+from queue import SimpleQueue
+from threading import Thread
+from typing import Literal
+
+from msgspec import msgpack
+from msgspec.structs import asdict, replace
+
+from gridsieve import plugins
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import restoring
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.dispatcher import Dispatcher
+from gridsieve.engine.live.group import ProcessGroup
+from gridsieve.engine.live.host import Host
+from gridsieve.engine.live.outbox import Outbox, Piece
+from gridsieve.engine.live.recorder import Recorder
+from gridsieve.engine.live.startup import Startup
+from gridsieve.engine.live.supervision import TICK_S, Supervision
+from gridsieve.errors import MachineError, SimulatorError, Superseded
+from gridsieve.ledger.log import Breach, Report
+from gridsieve.ledger.member import Duty
+from gridsieve.records.info import HostRecord, RunInfo
+from gridsieve.records.observations import Broken, LateStart, Note, Observation, Turn
+from gridsieve.records.orders import End
+from gridsieve.records.segment import Start
+
+State = Literal["running", "stopped", "ended"]
+
+_LOOK_S = 0.005
+_COPIES = 2  # of its own records, that a host of several is to have room for
+
+
+class _Dismissed(Exception):
+    """The cell is to go no further on this host."""
+
+
+class Cell(Thread):
+    """Runs from the islands' restoring until the ledger has their end, or their next epoch.
+
+    Its processes die with this thread. An ``error`` ends this host's part in the run.
+    """
+
+    def __init__(self, host: Host, outbox: Outbox, duties: dict[int, Duty]) -> None:
+        super().__init__(name="cell", daemon=True)
+        self.duties = duties
+        self.error: BaseException | None = None
+        self.inbox: SimpleQueue[Observation] = SimpleQueue()  # for its log
+        self.is_leaving = False  # with its host
+        self._host, self._seat, self._outbox = host, host.seat, outbox
+        self._part = host.part(sorted(duties))
+        self._numbers = {host.scenario.islands[number].name: number for number in duties}
+        self._breaches: list[tuple[int, Breach]] = []  # that have not been reported
+        self._rounds = 0  # that count
+        self._has_failed = False  # the run
+        self._is_over = False  # else its islands are to go on in another epoch
+
+    def run(self) -> None:
+        try:
+            with suppress(_Dismissed), ExitStack() as exits:
+                self._run(exits)
+        except BaseException as error:
+            self.error = error
+
+    def _run(self, exits: ExitStack) -> None:
+        host, part = self._host, self._part
+        self._seat.fetch([number for number, duty in self.duties.items() if duty.base])
+        restored = restoring.restore(part.folder, part.scenario, self.duties, self._payloads)
+        first = self._rounds = restored.first
+        self._start = self._start_record(first)
+        self._recorder = Recorder(part, restored.states, first, self._start)
+        self._recorder.add(*restored.found)
+        dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
+        self._dispatcher: Dispatcher = exits.enter_context(dispatching)
+        try:
+            with ExitStack() as processes:
+                if self._dispatcher.has_rounds():
+                    self._run_rounds(restored, processes)
+        except _Dismissed:
+            pass
+        except (SimulatorError, OSError) as error:
+            if isinstance(error, Superseded):
+                raise
+            if isinstance(error, MachineError | OSError) and host.is_replaceable:
+                self._recorder.add(Note(self._rounds, f"{self._label()}{error}"))
+                with suppress(OSError):
+                    self._send(self._recorder.close(self._rounds, "released"), "running")
+                raise
+            self._fail(str(error), self._rounds)
+        self._dispatcher.detach(self._rounds)
+        if self._has_failed:
+            self._finish("interrupted")
+        elif self._is_over or (self._rounds == first and not self._dispatcher.has_rounds()):
+            self._finish(self._dispatcher.end)
+        else:
+            frames = self._recorder.close(self._rounds, "released")
+            self._send(frames, "running" if self.is_leaving else "stopped")
+
+    def _run_rounds(self, restored: restoring.Restored, exits: ExitStack) -> None:
+        host, part, recorder = self._host, self._part, self._recorder
+        first, start = restored.first, self._start
+        part.check_limits(first, 1 if self._seat.alone else _COPIES)
+        startup = Startup(part, first, exits, self._check_start, host.progress.note)
+        configs = Configs(part, [startup.ports], restored.left_off)
+        group = startup.spawn(configs, self._dispatcher.brief(configs))
+        start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
+        startup.warm_up(host.rig.usual_s)
+        self._seat.require_same_inputs()
+        checkpoint = self._send(recorder.cut(first)[0], "running")
+        self._until(lambda: self._seat.synced > checkpoint, self._check_start)
+
+        for node, delay in zip(part.own_nodes(), configs.delays, strict=True):
+            if delay:
+                recorder.add(Turn(first, first + delay, node))
+        start.mark, start.slowdown = self._seat.mark(), startup.slowdown
+        start.started_unix = startup.set_clock()
+        recorder.begin(start)
+        self._dispatcher.attach(configs, group)
+        exits.callback(lambda: self._dispatcher.detach(self._rounds))  # before the group closes
+        if (late := startup.start()) > first:
+            recorder.add(LateStart(first, late))
+        host.started(startup.slowdown)
+        self._announce(exits)
+        self._supervise(group, startup)
+
+    def _supervise(self, group: ProcessGroup, startup: Startup) -> None:
+        host, part = self._host, self._part
+        patience_s = min(part.wait_s, host.rig.overdue_s)
+        supervision = Supervision(part, group, self._recorder, patience_s, host.is_interrupted)
+        supervision.hurry()
+        while not (supervision.failure or self._is_to_yield()):
+            if supervision.is_over() or self._is_in_a_hurry():
+                self._is_over = True
+                break
+            self._seat.check()
+            group.clock.pause(not self._seat.has_room())
+            if not self.inbox.empty() and self._read_inbox():
+                supervision.hurry()
+            if supervision.tick():
+                self._rounds = supervision.rounds
+                frames, is_checkpoint = self._recorder.cut(self._rounds)
+                self._outbox.put(self, Piece(frames, self._reports("running", is_checkpoint)))
+            startup.advise(supervision.rounds)
+        startup.advise(math.inf)
+        self._dispatcher.detach(supervision.rounds)
+        if not self._is_over:
+            supervision.cut_short()
+        supervision.run_out()
+        furthest, failure = supervision.finish(), supervision.failure
+        self._rounds = supervision.rounds
+        if isinstance(failure, MachineError) and host.is_replaceable:
+            raise failure
+        if failure is not None:
+            self._fail(str(failure), self._rounds)
+        if self._is_over or self._has_failed:
+            self._rounds = furthest
+
+    def _finish(self, end: End) -> None:
+        """An island cannot end before it has passed over every order, even the last-minute ones."""
+        last = self._send(self._recorder.close(self._rounds, end), "running")
+        self._until(lambda: self._seat.confirmed > last)
+        outcomes, reported = self._host.judge.outcomes(self._part.islands), None
+        while owned := self._owned():
+            self._check()
+            self._read_inbox()
+            obeyed = [self._dispatcher.obeyed(number, has_ended=True) for number in self.duties]
+            if obeyed != reported:
+                reports = [one for one in self._reports("ended", False) if one.island in owned]
+                self._outbox.send(self, Piece([], reports, {at: outcomes[at] for at in owned}))
+                reported = obeyed
+            time.sleep(_LOOK_S)
+
+    def _fail(self, text: str, round: int) -> None:
+        """The whole run, which would fail likewise on any other machine."""
+        self._has_failed = True
+        self._recorder.fail(text := f"{self._label()}{text}", round)
+        self._host.desk.stop("interrupted", text, round)
+
+    def _owned(self) -> dict[int, Duty]:
+        """Its duties as they are now."""
+        now = self._seat.duties()
+        return {
+            number: now[number]
+            for number, duty in self.duties.items()
+            if number in now and now[number].epoch == duty.epoch
+        }
+
+    def _is_to_yield(self) -> bool:
+        """A cell ends as a whole, even if only one of its islands is to move."""
+        return self.is_leaving or any(
+            duty.is_wanted or duty.helpers != self.duties[number].helpers
+            for number, duty in self._owned().items()
+        )
+
+    def _is_in_a_hurry(self) -> bool:
+        """After Ctrl-C or a failure, the run's end waits for no worker that hangs."""
+        stop = self._host.desk.stopped
+        return stop is not None and bool(stop.failure or self._host.is_interrupted())
+
+    def _check(self) -> None:
+        self._seat.check()
+        if self.is_leaving:
+            raise _Dismissed
+
+    def _check_start(self) -> None:
+        self._check()
+        if self._is_to_yield() or not self._dispatcher.has_rounds():
+            raise _Dismissed
+
+    def _until(self, is_done: Callable[[], bool], check: Callable[[], None] | None = None) -> None:
+        while not is_done():
+            (check or self._check)()
+            time.sleep(_LOOK_S)
+
+    def _payloads(self, writer: str, numbers: range) -> Iterable[bytes]:
+        while True:
+            with suppress(OSError):  # the store is silent
+                return list(self._seat.payloads(writer, numbers))
+            self._check()
+            time.sleep(TICK_S)
+
+    def _read_inbox(self) -> bool:
+        """True if there is a break to report."""
+        while not self.inbox.empty():
+            self._recorder.add(seen := self.inbox.get())
+            if isinstance(seen, Broken):
+                breach = Breach(seen.promise, seen.round, msgpack.encode(seen))
+                self._breaches.append((self._numbers[seen.island], breach))
+        return bool(self._breaches)
+
+    def _send(self, frames: list[bytes], state: State) -> int:
+        """A checkpoint, at once. Returns its segment's number."""
+        return self._outbox.send(self, Piece(frames, self._reports(state, True)))
+
+    def _reports(self, state: State, is_checkpoint: bool) -> list[Report]:
+        breaches, self._breaches = self._breaches, []
+        return [
+            Report(
+                number,
+                duty.epoch,
+                self._rounds,
+                self._dispatcher.obeyed(number, has_ended=state == "ended"),
+                is_checkpoint,
+                state,
+                [breach for island, breach in breaches if island == number],
+            )
+            for number, duty in self.duties.items()
+        ]
+
+    def _start_record(self, first: int) -> Start:
+        part, scenario = self._part, self._part.scenario
+        start = Start(engine="live", mark=self._seat.mark(), hosts=part.hosts(), is_taped=True)
+        start.first_round, start.round_ms, start.waited = first, scenario.round_ms, part.waits
+        start.slowdown = part.slowdown or 1.0
+        start.epochs = {number: duty.epoch for number, duty in self.duties.items()}
+        if 0 in self.duties:
+            start.files = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
+            start.files["scenario.toml"] = scenarios.dumps(scenario).encode()
+        return start
+
+    def _announce(self, exits: ExitStack) -> None:
+        """Say in ``run.json`` when round 0 is due. The log meets any error of the disk too."""
+        start, folder = self._start, self._part.folder
+        if start.first_round or self._seat.index:
+            return
+        info = RunInfo(engine="live", run=self._seat.run, mark=start.mark, slowdown=start.slowdown)
+        info = replace(info, started_unix=start.started_unix, waited=start.waited)
+        info.hosts = [HostRecord(**asdict(host)) for host in start.hosts]
+
+        def save() -> None:
+            with suppress(OSError):
+                start.keys.save(folder)
+                info.save(folder)
+
+        (saving := Thread(target=save)).start()
+        exits.callback(saving.join)
+
+    def _label(self) -> str:
+        return "" if self._seat.alone else f"host {self._seat.index} ({self._seat.name}): "
