@@ -60,7 +60,7 @@ class ObservedFaults:
     """Of one host of a cell. ``crew`` has the cell's hosts by seat."""
 
     def __init__(self, host: int, crew: list[int]) -> None:
-        self.crew = crew
+        self._crew = crew
         self._host = host
         self._spans: dict[tuple[object, ...], tuple[int, int]] = {}  # the latest, by what and whom
         self._running: dict[str, int] = {}  # since when, by node; and the machine under no name
@@ -80,7 +80,7 @@ class ObservedFaults:
                 if isinstance(one, seen.Lasting):
                     round = self._begun((kind, node, peer), one, max(shortest, 1))
                 if round is not None:
-                    host = None if peer is None else self.crew[peer]
+                    host = None if peer is None else self._crew[peer]
                     yield Mishap(round, self._host, kind, node, host)
 
     def _is_of_a_pause(self, one: Observation) -> bool:

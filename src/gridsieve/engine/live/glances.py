@@ -16,7 +16,7 @@ from gridsieve.records import observations as seen
 from gridsieve.records.observations import Broken, Isolated, Marked, Observation
 from gridsieve.records.payload import Payload
 from gridsieve.records.raw import PEAK_COLUMNS, PLANT_COLUMNS, ROW_SIZE, plant_size
-from gridsieve.records.segment import PLANT, Rows, SegmentKey
+from gridsieve.records.segment import PLANT, Rows, SegmentKey, StreamId
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
 
 WINDOW_ROUNDS: Final = 1500  # that the charts show
@@ -63,12 +63,24 @@ class Sighting(Struct, array_like=True):
     seen: list[Observation]
 
 
+class Crew(Struct, array_like=True):
+    """A cell that begins."""
+
+    cell: StreamId
+    islands: list[int]
+    helpers: list[str]  # the names of their hosts
+
+    def hosts(self, owner: int, names: list[str]) -> list[int]:
+        """By seat. ``names`` is by host."""
+        return [owner, *(names.index(name) if name in names else owner for name in self.helpers)]
+
+
 class Glance(Struct):
     """``ran`` and ``excursions`` are only for the live page."""
 
     host: int
     progress: list[Progress]
-    crews: list[tuple[SegmentKey, list[str]]] = []  # each new stream, and its cell's hosts by seat
+    crews: list[Crew] = []
     sightings: list[Sighting] = []
     marks: list[Isolated | Marked] = []
     ran: list[Ran] = []
@@ -86,6 +98,8 @@ class Outlook(Struct):
     owners: dict[int, int] = {}  # by island
     ended: list[int] = []  # islands
     silent: list[int] = []  # hosts
+    slowdown: float = 1.0
+    scenario: Scenario | None = None  # in the first, as it was before round 0
 
 
 def limits(settings: Settings) -> dict[str, tuple[float, float]]:
@@ -131,10 +145,9 @@ class Glancer:
         found, numbers = Glance(host, segment.progress), range(len(self._islands))
         for frame in Payload.decode(segment.payload).frames:
             outline, parcels = log.parcels(frame, numbers, rows=False)
-            if start := outline.start:
-                names = [one.name for one in start.hosts]
-                streams = (SegmentKey.first(start.epochs, seat) for seat in range(len(names)))
-                found.crews += [(stream, names) for stream in streams]
+            if (start := outline.start) and outline.key.seat == 0:
+                helpers = [one.name for one in start.hosts[1:]]
+                found.crews.append(Crew(outline.key.cell, [*start.epochs], helpers))
             shown: list[Observation] = [o for o in outline.observations if isinstance(o, _SHOWN)]
             found.sightings.append(Sighting(replace(outline.key, number=0), shown))
             found.marks += (one for one in outline.observations if isinstance(one, Isolated))

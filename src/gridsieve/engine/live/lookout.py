@@ -27,7 +27,9 @@ class Lookout:
         glances = follower.poll(self._seat.ledger)
         ledger = self._seat.ledger  # it has each order that those have obeyed
         new, self._entries = ledger.entries[self._entries :], len(ledger)
-        outlook = Outlook(self._part.names, glances)
+        part = self._part
+        outlook = Outlook(part.names, glances, slowdown=part.slowdown or 1.0)
+        outlook.scenario = part.scenario if len(new) == len(ledger) else None
         outlook.events = orders.events_of(one for one in new if isinstance(one, Order))
         outlook.breaks = [broken(one) for one in new if isinstance(one, Break)]
         for number, island in enumerate(ledger.islands):

@@ -22,7 +22,7 @@ from gridsieve.ledger.entries import Break, Fence, Progress, Strand
 from gridsieve.ledger.state import Ledger, Writer
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import Broken, Contact, Isolated, Marked, Mishap, Observation
-from gridsieve.records.segment import SegmentKey
+from gridsieve.records.segment import SegmentKey, StreamId
 from gridsieve.scenario.model import Event
 
 SILENT_S: Final = 3.0  # a host that lives adds to its log four times a second
@@ -55,6 +55,7 @@ class News:
         self._announced, self._event = announced, event
         self._follower = Follower(part.scenario, logs, self._wants, with_rows=False)
         self._planned = PlannedFaults(part.scenario)
+        self._crews: dict[StreamId, list[int]] = {}  # by cell, its hosts by seat
         self._observed: dict[SegmentKey, ObservedFaults] = {}  # by stream
         self._laggards = Laggards(part.names, lambda host: [host], part.period())
         self._entries = 0  # of the ledger, that have been read
@@ -98,9 +99,8 @@ class News:
     def _tell_logged(self, glances: list[Glance], ledger: Ledger) -> None:
         for glance in glances:
             news: list[Observation] = [*self._starts(glance, ledger)]
-            for stream, names in glance.crews:
-                crew = [glance.host, *map(self._part.names.index, names[1:])]
-                self._observed.setdefault(stream, ObservedFaults(crew[stream.seat], crew))
+            for crew in glance.crews:
+                self._crews[crew.cell] = crew.hosts(glance.host, self._part.names)
             for sighting in glance.sightings:
                 news += self._sighted(sighting)
             for progress in glance.progress:
@@ -136,7 +136,8 @@ class News:
         self._since.setdefault(progress.island, 0)
 
     def _sighted(self, sighting: Sighting) -> Iterator[Observation]:
-        faults = self._observed[sighting.stream]
+        stream, crew = sighting.stream, self._crews[sighting.stream.cell]
+        faults = self._observed.setdefault(stream, ObservedFaults(crew[stream.seat], crew))
         yield from faults.among(sighting.seen)
         for one in sighting.seen:
             match one:
@@ -146,8 +147,7 @@ class News:
                         self._injected.add(one.order)
                         self._progress.injected(event)
                 case seen.Behind():
-                    self._laggards.add(replace(one, host=faults.crew[one.host]), time.monotonic())
-                    yield replace(one, host=faults.crew[one.host])
+                    self._laggards.add(replace(one, host=crew[one.host]), time.monotonic())
                 case seen.SlowCode(awaited=False):
                     self._note(f"round {one.round}: {one.words()}")
                 case seen.Killed():

@@ -15,6 +15,7 @@ import time
 import tomllib
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from hashlib import blake2b
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -168,8 +169,9 @@ class Feed:
     It may be made before the run has started. Nothing that the reader does can delay a round.
     """
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, process: int | None = None) -> None:
+        """``process`` is the id of the host's command, if no other of the run's will do."""
+        self._folder, self._process = folder, process
         self._connection: Connection | None = None
         self._ended = self._has_asked = False
 
@@ -179,7 +181,7 @@ class Feed:
 
         try:
             if self._connection is None and not self._ended:
-                self._connection = _connect(self._folder, or_guest=False)
+                self._connection = _connect(self._folder, self._process)
             if self._connection and not self._has_asked:
                 self._connection.send_bytes(msgspec.msgpack.encode(_Wish(drawn or {})))
                 self._has_asked = True
@@ -218,14 +220,19 @@ def _path_address(out: Path) -> str:
     return f"\0gridsieve/{os.geteuid()}/{digest}"
 
 
-def _connect(folder: Path, *, or_guest: bool = True) -> Connection:
+def _process_address(process: int) -> str:
+    return f"\0gridsieve/{os.geteuid()}/process-{process}"
+
+
+def _connect(folder: Path, process: int | None = None) -> Connection:
     """To host 0. A guest on this machine takes orders as well, and may be listening sooner."""
-    guests = [(_address, own) for own in sorted(folder.glob("host-*"))] + [(_path_address, folder)]
-    for address, own in [(_address, folder), *(guests if or_guest else [])]:
+    addresses = [partial(_address, own) for own in (folder, *sorted(folder.glob("host-*")))]
+    addresses.append(partial(_path_address, folder))
+    for address in addresses if process is None else [partial(_process_address, process)]:
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
             timeval = struct.pack("ll", math.ceil(TAKING_S), 0)
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)
-            end.connect(address(own))
+            end.connect(address())
             if is_own_user(end):
                 return Connection(end.detach())
     raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
@@ -267,9 +274,10 @@ class OperatorServer:
     @contextmanager
     def open(self, folder: Path, out: Path | None = None) -> Iterator[None]:
         with self._listening(_address(folder)), ExitStack() as exits:
-            if out is not None:
-                with suppress(OSError):  # another guest on this machine has it, and will do as well
-                    exits.enter_context(self._listening(_path_address(out)))
+            others = [_process_address(os.getpid()), *([_path_address(out)] if out else [])]
+            for address in others:
+                with suppress(OSError):  # another guest, or another run of this process, has it
+                    exits.enter_context(self._listening(address))
             yield
 
     @contextmanager
