@@ -9,6 +9,7 @@ import sys
 import time
 import tomllib
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 import psutil
@@ -17,6 +18,7 @@ import pytest
 from processes import alive, is_judge
 
 from gridsieve.engine.live import operator
+from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
 
 SECRET = "a secret for the tests alone"
@@ -46,6 +48,17 @@ def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4)
     for event in events:
         lines += ["[[event]]", *(f"{key} = {json.dumps(value)}" for key, value in event.items())]
     return "\n".join(lines) + "\n"
+
+
+def part_of(model, folder: Path, hosts: int = 1, **more) -> Part:
+    """Of a cell that has all the islands."""
+    islands, names = list(range(len(model.islands))), NAMES[:hosts]
+    crew = {"names": names, "addresses": names, "capacities": [1] * hosts}
+    return Part(model, folder, islands, "0" * 16, key, **crew | more)
+
+
+def key(purpose: str) -> bytes:
+    return sha256(purpose.encode()).digest()
 
 
 def hijack(at: int, node: str) -> dict:
