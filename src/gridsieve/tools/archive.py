@@ -4,8 +4,8 @@ The long tables are read with the judge's own code, so a chart shows what the ve
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -108,8 +108,6 @@ class IslandArchive:
     problems: list[Damage]  # with the tables that all of this comes from
     key_problems: list[Damage]
     has_verdicts: bool  # verdicts.parquet is whole
-    # By full name, stores that other hosts have sent while the run goes on.
-    sent_stores: Mapping[str, bytes] = field(default_factory=dict)
 
     def changes(self, subject: str | None = None) -> Iterator[Change]:
         """The island's ``hijacked`` rows and all rows on this subject, in the table's order."""

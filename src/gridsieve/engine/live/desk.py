@@ -8,6 +8,8 @@ from threading import Event, RLock, Thread
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from gridsieve import scenario as scenarios
+from gridsieve.commission import keying
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live import following, injector
 from gridsieve.engine.live.dispatcher import Dispatcher, lead
@@ -15,15 +17,17 @@ from gridsieve.engine.live.following import Logs
 from gridsieve.engine.live.injector import Injector, Question, Standing
 from gridsieve.engine.live.lookout import Lookout
 from gridsieve.engine.live.news import News
-from gridsieve.engine.live.operator import Briefing, Confirmed, OperatorServer, Stores
+from gridsieve.engine.live.operator import Briefing, Confirmed, OperatorServer
 from gridsieve.engine.live.orderbook import OrderBook
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.ledger.state import Ledger
 from gridsieve.plugins import archive
-from gridsieve.records import orders
+from gridsieve.records import orders, store
+from gridsieve.records.info import PublicKeys, RunInfo, as_json
 from gridsieve.records.observations import Observation
 from gridsieve.records.orders import End, Stop
 from gridsieve.scenario import model
@@ -61,7 +65,9 @@ class Desk:
                     thread.start()
                     running.callback(thread.join)
                 running.callback(self._closing.set)
-                running.enter_context(OperatorServer(self).open(seat.folder, part.out))
+                running.enter_context(
+                    OperatorServer(self).open(seat.folder, seat.out if seat.index else None)
+                )
                 try:
                     yield
                 finally:
@@ -134,8 +140,20 @@ class Desk:
         code = archive.pack(part.copy, public=False) if part.copy else None
         return Briefing(replace(part.scenario, events=self._events()), code, round)
 
-    def stores(self, island: int) -> Stores:
-        return Stores(self._events(), self._logs.stores(island))
+    def excerpt(self, node: str) -> dict[str, bytes]:
+        """With the stores of its island as of the last round that counts, whoever runs it."""
+        seat, scenario = self._seat, replace(self._part.scenario, events=self._events())
+        files = dict(scenarios.attachments(scenario))
+        files["scenario.toml"] = scenarios.dumps(scenario).encode()
+        files["run.json"] = as_json(RunInfo(engine="live", mark=seat.mark()))
+        for number, island in enumerate(scenario.islands):
+            if node in island.nodes:
+                keys = PublicKeys()
+                outfit.add_public_keys(keys, island, keying.keys(seat.key("keys"), island)[0])
+                files["keys.json"] = as_json(keys)
+                for place, image in self._logs.stores(number).items():
+                    files[f"state/{island.nodes[place]}/{store.FILE_NAME}"] = image
+        return files
 
     def lookout(self) -> Lookout:
         return Lookout(self._part, self._seat, self._logs)

@@ -38,6 +38,10 @@ ANSWERING_S = 20.0  # more, for its checks, and for the store and the owners to 
 _FEEDING_S = 1.0  # for an answer to a ``Feed``, which is otherwise left for its next poll
 
 
+class NoRun(InputError):
+    """Nobody listens, or the run has ended before it answered."""
+
+
 class Confirmed(msgspec.Struct):
     id: str
     event: Event
@@ -86,14 +90,7 @@ class Briefing(msgspec.Struct):
 
 
 class _Explain(_Order):
-    island: int
-
-
-class Stores(msgspec.Struct):
-    """An island's, as of its last round that counts."""
-
-    events: list[Event]  # the scenario's, with the injected
-    images: dict[int, bytes]  # by place
+    node: str
 
 
 class _Wish(msgspec.Struct, tag=True):
@@ -118,7 +115,7 @@ class Serving(Protocol):
 
     def briefing(self) -> Briefing: ...
 
-    def stores(self, island: int) -> Stores: ...
+    def excerpt(self, node: str) -> dict[str, bytes]: ...
 
     def lookout(self) -> Looking: ...
 
@@ -128,7 +125,7 @@ class _Answer(msgspec.Struct):
     injected: Confirmed | None = None
     end: int = 0
     briefing: Briefing | None = None
-    stores: Stores | None = None
+    excerpt: dict[str, bytes] = {}
 
 
 def inject(folder: Path, table: str | Mapping[str, Any]) -> Confirmed:
@@ -157,10 +154,12 @@ def stop(folder: Path) -> int:
     return _ask(folder, _Stop()).end
 
 
-def stores(folder: Path, island: int) -> Stores:
-    found = _ask(folder, _Explain(island)).stores
-    assert found is not None
-    return found
+def excerpt(folder: Path, node: str) -> dict[str, bytes] | None:
+    """The files of a run folder that explain a node so far. None if no run is going on there."""
+    try:
+        return _ask(folder, _Explain(node)).excerpt
+    except NoRun:
+        return None
 
 
 class Feed:
@@ -235,7 +234,7 @@ def _connect(folder: Path, process: int | None = None) -> Connection:
             end.connect(address())
             if is_own_user(end):
                 return Connection(end.detach())
-    raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
+    raise NoRun(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
 
 def _ask(folder: Path, request: _Request) -> _Answer:
@@ -256,7 +255,7 @@ def _ask(folder: Path, request: _Request) -> _Answer:
                 )
             answer = msgspec.msgpack.decode(first or connection.recv_bytes(), type=_Answer)
         except (EOFError, OSError):
-            raise InputError(
+            raise NoRun(
                 f"{folder}: the run ended here before it answered. It may have taken the order"
             ) from None
     if answer.refusal is not None:
@@ -326,7 +325,7 @@ class OperatorServer:
                 case _Brief():
                     return _Answer(briefing=self._desk.briefing())
                 case _Explain():
-                    return _Answer(stores=self._desk.stores(request.island))
+                    return _Answer(excerpt=self._desk.excerpt(request.node))
                 case _Inject():
                     return _Answer(injected=self._desk.inject(request.table))
         except (InputError, SimulatorError, OSError) as error:

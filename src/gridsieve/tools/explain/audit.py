@@ -374,8 +374,7 @@ class Audit:
         path = self._archived.folder / "state" / name / store.FILE_NAME
         self._written[node] = {}
         try:
-            sent = self._archived.sent_stores.get(name, b"")
-            image = path.read_bytes() if path.exists() else sent
+            image = path.read_bytes() if path.exists() else b""
             contents = store.parse(image)
         except (InputError, OSError) as error:
             return StoredRecords({}, [], [f"The store of {name} cannot be read: {error}."])
