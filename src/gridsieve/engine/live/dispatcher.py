@@ -126,9 +126,11 @@ class Dispatcher:
             return min(max(clock.first, math.ceil(clock.front())), clock.end)
 
     def last(self) -> int | None:
-        """The first round that is not to be run, once the workers have started."""
+        """The first round that is not to be run. None before the start, and after a release."""
         with self._lock:
-            return self._running.group.clock.end if self._running else self._reached
+            if self._running is not None:
+                return self._running.group.clock.end
+            return self._reached if self._reached == self._rounds or self._book.stops else None
 
     def posted(self, event: int) -> int | None:
         """The round from which the workers here obey an injected event, if they have got it."""
