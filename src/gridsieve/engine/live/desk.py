@@ -8,6 +8,7 @@ from threading import Event, RLock, Thread
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from gridsieve import plugins
 from gridsieve import scenario as scenarios
 from gridsieve.commission import keying
 from gridsieve.engine.cluster.seat import Seat
@@ -19,7 +20,6 @@ from gridsieve.engine.live.lookout import Lookout
 from gridsieve.engine.live.news import News
 from gridsieve.engine.live.operator import Briefing, Confirmed, OperatorServer
 from gridsieve.engine.live.orderbook import OrderBook
-from gridsieve.engine.live.part import Part
 from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Detached
 from gridsieve.engine.verdicts import Verdicts
@@ -31,6 +31,7 @@ from gridsieve.records.info import PublicKeys, RunInfo, as_json
 from gridsieve.records.observations import Observation
 from gridsieve.records.orders import End, Stop
 from gridsieve.scenario import model
+from gridsieve.scenario.model import Scenario
 
 _TICK_S = 0.05
 
@@ -38,14 +39,24 @@ _TICK_S = 0.05
 class Desk:
     """Safe for any thread. It outlasts a rejoin."""
 
-    def __init__(self, part: Part, seat: Seat, progress: Detached, verdicts: Verdicts) -> None:
-        self._part, self._seat, self._progress, self._verdicts = part, seat, progress, verdicts
+    def __init__(
+        self,
+        scenario: Scenario,
+        seat: Seat,
+        progress: Detached,
+        verdicts: Verdicts,
+        period_s: float,
+        waits: bool,
+    ) -> None:
+        self._scenario, self._seat, self._period_s = scenario, seat, period_s
+        self._progress, self._verdicts = progress, verdicts
+        self._copy = plugins.current()  # of the user's files
         self._lock = RLock()
-        self._book = OrderBook(part.scenario.events)
+        self._book = OrderBook(scenario.events)
         self._dispatchers: list[Dispatcher] = []
-        self._lead = lead(part.period(), part.waits)
-        self._logs = Logs(part.scenario, seat)
-        self._injector = Injector(part.scenario, seat, self._logs, self._standing, self._lead)
+        self._lead = lead(period_s, waits)
+        self._logs = Logs(scenario, seat)
+        self._injector = Injector(scenario, seat, self._logs, self._standing, self._lead)
         self._unentered: list[tuple[str, Stop]] = []  # each with its id
         self._closing = Event()
         self._error: Exception | None = None
@@ -53,8 +64,8 @@ class Desk:
     @contextmanager
     def open(self) -> Iterator[None]:
         """Leaving it tells the last news."""
-        part, seat = self._part, self._seat
-        news = News(part, seat, self._logs, self._progress, self._verdicts.announced, self._event)
+        seat, told = self._seat, (self._progress, self._verdicts.announced)
+        news = News(self._scenario, seat, self._logs, *told, self._event, self._period_s)
         seat.serve(following.TOPIC, self._logs.answer)
         seat.serve(injector.TOPIC, self._answer)
         with ExitStack() as exits:
@@ -88,7 +99,7 @@ class Desk:
         ledger = self._seat.ledger
         spans = {number: ledger.islands[number].spans for number in islands}
         done = {number: own[-1].reached.orders if own else 0 for number, own in spans.items()}
-        scenario, lock = self._part.scenario, self._lock
+        scenario, lock = self._scenario, self._lock
         dispatcher = Dispatcher(scenario, self._book, lock, done, add, first, self._lead)
         with lock:
             self._book.read(ledger)
@@ -133,16 +144,16 @@ class Desk:
         with self._lock:
             self._obey()
             ends = [end for one in self._dispatchers if (end := one.last()) is not None]
-            return max(ends, default=min(stop.round, self._part.scenario.rounds))
+            return max(ends, default=min(stop.round, self._scenario.rounds))
 
     def briefing(self) -> Briefing:
-        part, round = self._part, self._ahead() - self._lead
-        code = archive.pack(part.copy, public=False) if part.copy else None
-        return Briefing(replace(part.scenario, events=self._events()), code, round)
+        code = archive.pack(self._copy, public=False) if self._copy else None
+        scenario = replace(self._scenario, events=self._events())
+        return Briefing(scenario, code, self._ahead() - self._lead)
 
     def excerpt(self, node: str) -> dict[str, bytes]:
         """With the stores of its island as of the last round that counts, whoever runs it."""
-        seat, scenario = self._seat, replace(self._part.scenario, events=self._events())
+        seat, scenario = self._seat, replace(self._scenario, events=self._events())
         files = dict(scenarios.attachments(scenario))
         files["scenario.toml"] = scenarios.dumps(scenario).encode()
         files["run.json"] = as_json(RunInfo(engine="live", mark=seat.mark()))
@@ -156,7 +167,7 @@ class Desk:
         return files
 
     def lookout(self) -> Lookout:
-        return Lookout(self._part, self._seat, self._logs)
+        return Lookout(self._scenario, self._seat, self._logs, self._period_s)
 
     def _events(self) -> list[model.Event]:
         with self._lock:

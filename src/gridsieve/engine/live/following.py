@@ -40,6 +40,12 @@ class Look(Struct):
     with_rows: bool
 
 
+def host_names(ledger: Ledger) -> list[str]:
+    """By index, as each host's last start gave it."""
+    names = {writer.index: writer.name for writer in ledger.writers.values()}
+    return [names.get(index, "") for index in range(1 + max(names, default=0))]
+
+
 class Logs:
     """Any writer's confirmed segments, for any thread."""
 

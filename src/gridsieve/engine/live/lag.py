@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
 
 from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.gathering.paces import Blame
@@ -77,17 +76,16 @@ class LagWatch:
 
 
 class Laggards:
-    """The cells that are far behind the wall clock, for the user. ``names`` is by host."""
+    """The hosts that hold cells far behind the wall clock, for the user. ``names`` is by host."""
 
-    def __init__(self, names: list[str], cell: Callable[[int], list[int]], period: float) -> None:
+    def __init__(self, names: list[str], period: float) -> None:
         self._names = names
-        self._cell = cell
         self._least_s = MOST_BEHIND_ROUNDS * period
         self._noted_s = self._least_s  # the lag from which the user is told again
-        self._latest: dict[int, tuple[float, Behind]] = {}  # by first host, with when it came
+        self._latest: dict[int, tuple[float, Behind]] = {}  # by host, with when it came
 
     def add(self, behind: Behind, now: float) -> None:
-        self._latest[self._cell(behind.host)[0]] = now, behind
+        self._latest[behind.host] = now, behind
 
     def current(self, now: float) -> list[Behind]:
         """The furthest behind first."""
@@ -98,7 +96,7 @@ class Laggards:
     def words(self, now: float) -> str:
         if not (current := self.current(now)):
             return ""
-        worst, hosts = current[0], sum(len(self._cell(one.host)) for one in current)
+        worst, hosts = current[0], len(current)
         others = f" ({hosts} hosts are behind)" if hosts > 1 else ""
         return f"{worst.seconds:.1f} s behind, held back by {worst.cause(self._names)}{others}"
 

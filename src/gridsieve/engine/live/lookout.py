@@ -3,19 +3,20 @@
 from contextlib import suppress
 
 from gridsieve.engine.cluster.seat import Seat
-from gridsieve.engine.live.following import Follower, Logs
+from gridsieve.engine.live.following import Follower, Logs, host_names
 from gridsieve.engine.live.glances import Outlook
 from gridsieve.engine.live.news import SILENT_S, broken
-from gridsieve.engine.live.part import Part
 from gridsieve.errors import SimulatorError
 from gridsieve.ledger.entries import Break, Order
 from gridsieve.records import orders
+from gridsieve.scenario.model import Scenario
 
 
 class Lookout:
-    def __init__(self, part: Part, seat: Seat, logs: Logs) -> None:
-        self._part, self._seat, self._logs = part, seat, logs
-        self._follower = Follower(part.scenario, logs, lambda _: True, with_rows=True)
+    def __init__(self, scenario: Scenario, seat: Seat, logs: Logs, period_s: float) -> None:
+        self._scenario, self._seat, self._logs = scenario, seat, logs
+        self._slowdown = round(1000 * period_s / scenario.round_ms, 6)
+        self._follower = Follower(scenario, logs, lambda _: True, with_rows=True)
         self._entries = 0  # of the ledger, that have been read
 
     def close(self) -> None:
@@ -27,9 +28,8 @@ class Lookout:
         glances = follower.poll(self._seat.ledger)
         ledger = self._seat.ledger  # it has each order that those have obeyed
         new, self._entries = ledger.entries[self._entries :], len(ledger)
-        part = self._part
-        outlook = Outlook(part.names, glances, slowdown=part.slowdown or 1.0)
-        outlook.scenario = part.scenario if len(new) == len(ledger) else None
+        outlook = Outlook(host_names(ledger), glances, slowdown=self._slowdown)
+        outlook.scenario = self._scenario if len(new) == len(ledger) else None
         outlook.events = orders.events_of(one for one in new if isinstance(one, Order))
         outlook.breaks = [broken(one) for one in new if isinstance(one, Break)]
         for number, island in enumerate(ledger.islands):

@@ -13,17 +13,16 @@ from msgspec.structs import replace
 
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live.bulletin import ObservedFaults, PlannedFaults
-from gridsieve.engine.live.following import Follower, Logs
+from gridsieve.engine.live.following import Follower, Logs, host_names
 from gridsieve.engine.live.glances import Glance, Sighting
 from gridsieve.engine.live.lag import Laggards
-from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Detached
 from gridsieve.ledger.entries import Break, Fence, Progress, Strand
 from gridsieve.ledger.state import Ledger, Writer
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import Broken, Contact, Isolated, Marked, Mishap, Observation
 from gridsieve.records.segment import SegmentKey, StreamId
-from gridsieve.scenario.model import Event
+from gridsieve.scenario.model import Event, Scenario
 
 SILENT_S: Final = 3.0  # a host that lives adds to its log four times a second
 _NO_MARKS: Final = ("left_out", "counted")
@@ -44,20 +43,22 @@ class News:
 
     def __init__(
         self,
-        part: Part,
+        scenario: Scenario,
         seat: Seat,
         logs: Logs,
         progress: Detached,
         announced: set[tuple[str, str]],
         event: Callable[[int], Event],
+        period_s: float,
     ) -> None:
-        self._part, self._seat, self._progress = part, seat, progress
+        self._scenario, self._seat, self._progress = scenario, seat, progress
         self._announced, self._event = announced, event
-        self._follower = Follower(part.scenario, logs, self._wants, with_rows=False)
-        self._planned = PlannedFaults(part.scenario)
+        self._follower = Follower(scenario, logs, self._wants, with_rows=False)
+        self._planned = PlannedFaults(scenario)
         self._crews: dict[StreamId, list[int]] = {}  # by cell, its hosts by seat
         self._observed: dict[SegmentKey, ObservedFaults] = {}  # by stream
-        self._laggards = Laggards(part.names, lambda host: [host], part.period())
+        self._names: list[str] = []  # by host
+        self._laggards = Laggards(self._names, period_s)
         self._entries = 0  # of the ledger, that have been read
         self._joined = len(seat.ledger)
         self._epochs: dict[int, int] = {}  # by island
@@ -76,7 +77,7 @@ class News:
         ledger = self._seat.ledger
         self._tell_logged(self._follower.poll(ledger), ledger)
         self._tell_entered(ledger)
-        if self._part.host == 0 and not self._part.alone and not ledger.is_over():
+        if self._seat.index == 0 and not self._seat.alone and not ledger.is_over():
             self._tell_contacts(ledger)
         self._tell_pace(ledger)
 
@@ -97,10 +98,11 @@ class News:
         return writer.id == seat.writer or writer.id in helped
 
     def _tell_logged(self, glances: list[Glance], ledger: Ledger) -> None:
+        self._names[:] = host_names(ledger)
         for glance in glances:
             news: list[Observation] = [*self._starts(glance, ledger)]
             for crew in glance.crews:
-                self._crews[crew.cell] = crew.hosts(glance.host, self._part.names)
+                self._crews[crew.cell] = crew.hosts(glance.host, self._names)
             for sighting in glance.sightings:
                 news += self._sighted(sighting)
             for progress in glance.progress:
@@ -120,10 +122,10 @@ class News:
                 self._epochs[progress.island] = progress.epoch
                 self._begin(progress, ledger)
                 if progress.first_round:
-                    name = self._part.scenario.islands[progress.island].name
+                    name = self._scenario.islands[progress.island].name
                     taken[progress.first_round].append(name)
         for round, names in taken.items():
-            if not self._part.alone:
+            if not self._seat.alone:
                 self._note(f"round {round}: {self._host(glance.host)} takes over {listed(names)}")
             yield Mishap(round, glance.host, "restart")
 
@@ -141,7 +143,7 @@ class News:
         yield from faults.among(sighting.seen)
         for one in sighting.seen:
             match one:
-                case seen.OrderPosted() if one.round < self._part.scenario.rounds:
+                case seen.OrderPosted() if one.round < self._scenario.rounds:
                     self._planned.post(one, event := self._event(one.order))
                     if one.order not in self._injected:
                         self._injected.add(one.order)
@@ -167,7 +169,7 @@ class News:
                 )
             elif isinstance(entry, Fence | Strand) and number >= self._joined:
                 writer = ledger.writers[entry.writer]
-                if writer.index != self._part.host and ledger.heir(writer) is None:
+                if writer.index != self._seat.index and ledger.heir(writer) is None:
                     has_left = entry.author == entry.writer
                     fate = "has left" if has_left else "is silent, and has been given up"
                     self._progress.note(f"{self._host(writer.index)} {fate}")
@@ -175,7 +177,7 @@ class News:
 
     def _tell_contacts(self, ledger: Ledger) -> None:
         heard = {one.index for one in ledger.live() if self._follower.silence_s(one.id) < SILENT_S}
-        silent = {one.index for one in ledger.writers.values()} - heard - {self._part.host}
+        silent = {one.index for one in ledger.writers.values()} - heard - {self._seat.index}
         changed, self._silent = sorted(silent ^ self._silent), silent
         self._progress.news([Contact(0, host, answers=host not in silent) for host in changed])
 
@@ -203,4 +205,4 @@ class News:
             self._progress.note(text)
 
     def _host(self, index: int) -> str:
-        return f"host {index} ({self._part.names[index]})"
+        return f"host {index} ({self._names[index]})"
