@@ -40,12 +40,12 @@ async def opened(spec, ledger):
     else:
         with ExitStack() as exits:
             disk = exits.enter_context(closing(SqliteDisk(Path(spec["disk"]) / "registers.db")))
-            network = exits.enter_context(closing(transport.TcpNetwork(SECRET)))
+            network = exits.enter_context(closing(transport.TcpNetwork(SECRET, locate)))
             address, _, port = host.partition(":")
             listener = exits.enter_context(socket.create_server((address, int(port))))
             me = Voter(host, disk.id, writer)
             store = HostsStore(me, spec["hosts"], ledger, disk, network)
-            tasks = [transport.serve(listener, SECRET, store.answer), _repair(store)]
+            tasks = [transport.serve(listener, SECRET, store.answer, _echo), _repair(store)]
             tasks = [asyncio.create_task(one) for one in tasks]
             try:
                 yield store, me
@@ -54,6 +54,17 @@ async def opened(spec, ledger):
                     task.cancel()
                 await asyncio.wait(tasks)
                 await store.close()
+
+
+async def locate(host):
+    address, _, port = host.partition(":")
+    return address, int(port)
+
+
+async def _echo(call):
+    if call.topic != "echo":
+        raise LookupError(f"nobody serves {call.topic}")
+    return call.body
 
 
 async def _repair(store):

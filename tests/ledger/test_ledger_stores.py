@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-from real_stores import SECRET, SERIES, opened, with_a_log
+from real_stores import SECRET, SERIES, locate, opened, with_a_log
 
 from gridsieve.errors import InputError
 from gridsieve.ledger.bucket import BucketStore
@@ -23,7 +23,7 @@ from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.registers import Read, Register
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LARGEST_ENTRY, LEDGER, Damaged, Name
-from gridsieve.ledger.transport import TcpNetwork
+from gridsieve.ledger.transport import Call, TcpNetwork
 from gridsieve.system import folders
 from gridsieve.system.channel import WrongSecret
 
@@ -355,11 +355,12 @@ def test_a_damaged_register_gives_no_vote(tmp_path):
 def test_a_host_votes_only_for_those_who_know_the_secret(specs):
     async def check():
         async with clients(specs[:1]) as (_, (voter,)):
-            with closing(TcpNetwork(b"another secret")) as network, pytest.raises(WrongSecret):
+            with closing(TcpNetwork(b"another", locate)) as network, pytest.raises(WrongSecret):
                 await network.ask(voter.host, Read("", FIRST))
-            with closing(TcpNetwork(SECRET)) as network:
+            with closing(TcpNetwork(SECRET, locate)) as network:
                 assert (await network.ask(voter.host, Read("", FIRST))).voter == voter
-                with pytest.raises(ConnectionError, match="no address"):
-                    await network.ask("127.0.0.1:99999", Read("", FIRST))
+                with pytest.raises(ConnectionError, match="nobody serves tea"):
+                    await network.call(voter.host, Call("tea", b""))
+                assert await network.call(voter.host, Call("echo", b"\xff")) == b"\xff"
 
     asyncio.run(check())

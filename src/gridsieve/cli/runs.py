@@ -137,7 +137,7 @@ def run(
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     if engine == "virtual":
         scenario = recording.repeated(scenario, source, terminal.note)
-    machines = hosts.parse(host_options, may_wait=True)
+    machines = hosts.parse(host_options)
     with deadline(timeout):  # a pipe waits for its reader
         fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
     if watch and machines and machines.is_guest:
@@ -145,7 +145,6 @@ def run(
         watch = False
     page = _serve(out, engine, watch_port, host_options) if watch else None
     stop: BaseException | None = None
-    judging = click.get_current_context().with_resource(ExitStack())
     bar = RunBar(scenario, engine, fed)
     early = _Early(out, bar.stop)
     early.feeds = fed
@@ -159,12 +158,12 @@ def run(
                 slowdown=slowdown,
                 hosts=machines,
                 wait_s=host_options["wait_s"],
+                store=hosts.store_of(host_options),
                 workers=workers,
                 progress=bar,
                 source=source,
                 drive_rig=drive_rig,
                 resume=resume,
-                judging=judging,
                 verdicts=verdicts,
             )
     except (KeyboardInterrupt, SimulatorError, OSError) as error:

@@ -66,6 +66,8 @@ class Join(_Entry, frozen=True):
     voter: Voter
     capacity: Positive  # the controllers that it can run at full pace
     keepers: Voters = []  # the voters on its first segment
+    index: Count = 0  # among the hosts of its command line
+    name: str = ""  # of its machine, as it stands there
 
 
 class Order(_Entry, frozen=True):
@@ -117,6 +119,13 @@ class Strand(_Entry, frozen=True):
     writer: WriterId
 
 
+class Note(_Entry, frozen=True):
+    """A small fact that all hosts must know. The protocol does not look into it."""
+
+    topic: str
+    payload: bytes
+
+
 class ChangeVoters(_Entry, frozen=True):
     voters: Voters  # on all later entries
 
@@ -137,6 +146,7 @@ Entry = (
     | End
     | Fence
     | Strand
+    | Note
     | ChangeVoters
     | Verdict
 )

@@ -119,7 +119,7 @@ class HostsStore(Store):
         hosts = self._hosts[:VOTERS]
         replies = await self._ask(hosts, Read("", _FIRST), lambda _: False)
         if missing := [host for host in hosts if host not in replies]:
-            raise NoMajority(f"no answer from {', '.join(missing)}")
+            raise NoMajority("too few hosts answer to begin a run", missing)
         return [replies[host].voter for host in sorted(hosts)]
 
     async def repair(self) -> None:
@@ -201,7 +201,10 @@ class HostsStore(Store):
             latest = self._newest.get(name.series, (0, []))[1]
             hosts = (one.host for one in keepers + latest)
             return await self._settle(name, await self._read(hosts, name, keepers))
-        if name == _FIRST or name.number > len(self._ledger):
+        if name == _FIRST:  # if all asked all while they wait for it, none would get to answer
+            others = self._random.sample(self._hosts, min(VOTERS, len(self._hosts)))
+            return await self._settle(name, await self._read(self._hosts[:VOTERS] + others, name))
+        if name.number > len(self._ledger):
             return await self._search(name)
         return await self._next_entry(name)
 
@@ -288,9 +291,9 @@ class HostsStore(Store):
         replies = await self._ask((voter.host for voter in voters), request, is_enough)
         self._ballot = max([self._ballot, *(one.register.promised[0] for one in replies.values())])
         if not is_enough(replies):
-            silent = ", ".join(one.host for one in voters if one.host not in replies)
-            cause = f"no answer from {silent}" if silent else "most of their disks were replaced"
-            raise NoMajority(f"too few hosts can decide {request.name}: {cause}")
+            if silent := [one.host for one in voters if one.host not in replies]:
+                raise NoMajority("too few hosts answer to confirm anything", silent)
+            raise NoMajority("too many of the hosts' disks were replaced to confirm anything")
         return replies
 
     async def _ask(

@@ -60,6 +60,7 @@ class Log:
         self.progress: dict[int, Progress] = {}  # by island, as of the last cut
         # The confirmed reports that call for an entry, each with the end of its segment.
         self.to_enter: deque[tuple[Report, Progress, int]] = deque()
+        self.has_news = asyncio.Event()  # is set when ``to_enter`` grows
         self._writer, self._store, self._spool = writer, store, spool
         self._backlog: deque[_Cut] = deque()
         self._room = backlog_bytes
@@ -107,6 +108,7 @@ class Log:
         for report, progress in cut.reports:
             if report.breaches or report.state != "running":
                 self.to_enter.append((report, progress, self.confirmed))
+                self.has_news.set()
         if cut.name.number:
             await self._spool.drop(Name(self._writer, cut.name.number - 1))
 

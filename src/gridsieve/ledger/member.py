@@ -22,6 +22,7 @@ from gridsieve.ledger.entries import (
     Entry,
     Fence,
     Join,
+    Note,
     Order,
     Progress,
     Release,
@@ -30,12 +31,11 @@ from gridsieve.ledger.entries import (
     Strand,
     Takeover,
     Verdict,
-    decode_entry,
     decode_segment,
     encode,
 )
 from gridsieve.ledger.log import BACKLOG_BYTES, Log, Report, Spool, entomb, is_ended
-from gridsieve.ledger.state import Ledger, Refused, Span, Writer
+from gridsieve.ledger.state import Ledger, Span, Writer
 from gridsieve.ledger.store import LEDGER, Damaged, Name, NoMajority, Store, Voter
 from gridsieve.ledger.watch import Pulse, Watch
 
@@ -49,6 +49,8 @@ class Settings:
     wait_s: float = 30.0  # for a silent writer, while the store answers
     tick_s: float = 0.25  # between two looks at the store
     backlog_bytes: int = BACKLOG_BYTES
+    index: int = 0  # these two are for its ``Join``
+    name: str = ""
 
 
 class Duty(NamedTuple):
@@ -69,15 +71,7 @@ async def read(store: Store, ledger: Ledger) -> None:
         number = len(ledger)
         if (value := await store.get(Name(LEDGER, number))) is None:
             return
-        _learn(ledger, number, value)
-
-
-def _learn(ledger: Ledger, number: int, value: bytes) -> None:
-    if number == len(ledger):  # else another task has read it meanwhile
-        try:
-            ledger.apply(decode_entry(number, value))
-        except Refused as error:
-            raise Damaged(f"entry {number} of the ledger is impossible: {error}") from None
+        ledger.learn(number, value)
 
 
 class Member:
@@ -96,19 +90,43 @@ class Member:
         self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
         self._answered_s = 0.0  # the time since joining in which the store has answered
         self._confirmed_at = -math.inf  # its last segment
-        self._has_relieved = self._is_leaving = False
+        self._has_relieved = self._is_leaving = self._has_company = False
 
     async def join(self, start: Start) -> None:
         """Begin this run, or go on with it. One that has its verdict is only read."""
         deadline = _now() + self._settings.wait_s
         while True:
             try:
-                await self._join(start)
-                break
+                await self.begin(start)
+                theirs, ours = self.ledger.start.terms, start.terms
+                if differing := [key for key in theirs | ours if theirs.get(key) != ours.get(key)]:
+                    listed = ", ".join(differing)
+                    raise InputError(f"the store holds another run: it differs in {listed}")
+                return await self.enroll()
             except OSError as error:
                 if _now() > deadline:
                     raise SimulatorError(f"the run's store cannot be used: {error}") from error
             await asyncio.sleep(self._settings.tick_s)
+
+    async def begin(self, start: Start) -> None:
+        """Enter this as entry 0, unless there is one. After an ``OSError``, call it again."""
+        ledger = self.ledger
+        await read(self._store, ledger)
+        if not ledger.entries:
+            first = replace(start, voters=await self._store.first_voters())
+            await self._append(lambda: None if ledger.entries else first)
+
+    async def enroll(self) -> None:
+        """Join a run that has begun, unless it has its verdict. Likewise after an ``OSError``."""
+        ledger, me, own = self.ledger, self.me, self._settings
+
+        def next_entry() -> Join | None:
+            if ledger.verdict is not None or self.id in ledger.writers:
+                return None
+            keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
+            return Join(self.id, me, own.capacity, keepers, own.index, own.name)
+
+        await self._append(next_entry)
         await self._survey()
 
     async def run(self) -> Verdict:
@@ -138,7 +156,7 @@ class Member:
             own_disk = last is not None and self._on_disk.get(number) == last
             is_wanted = island.successor is not None
             duties[number] = Duty(
-                island.epoch, base, own_disk, island.helpers, island.orders, is_wanted
+                island.epoch, base, own_disk, [*island.helpers], [*island.orders], is_wanted
             )
         return duties
 
@@ -162,6 +180,15 @@ class Member:
         await self._append(next_entry)
         return self.ledger.orders[id]
 
+    async def note(self, topic: str, make: Callable[[Ledger], bytes | None]) -> None:
+        """Enter what ``make`` finds missing in the ledger, until it finds nothing."""
+
+        def next_entry() -> Note | None:
+            payload = make(self.ledger)
+            return None if payload is None else Note(self.id, topic, payload)
+
+        await self._append(next_entry)
+
     async def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         """Returns the run's one verdict, which may be another host's.
 
@@ -179,6 +206,7 @@ class Member:
     def leave(self) -> None:
         """After the last cut. Once all is saved, the writer fences itself, and ``run`` raises."""
         self._is_leaving = True
+        self.log.has_news.set()
 
     @property
     def _writer(self) -> Writer:
@@ -204,24 +232,6 @@ class Member:
                     await self._spool.drop(name)
                 del self._spooled[name]
 
-    async def _join(self, start: Start) -> None:
-        ledger, me = self.ledger, self.me
-        await read(self._store, ledger)
-        if not ledger.entries:
-            first = replace(start, voters=await self._store.first_voters())
-            await self._append(lambda: None if ledger.entries else first)
-        theirs, ours = ledger.start.terms, start.terms
-        if differing := [key for key in theirs | ours if theirs.get(key) != ours.get(key)]:
-            raise InputError(f"the store holds another run: it differs in {', '.join(differing)}")
-
-        def next_entry() -> Join | None:
-            if ledger.verdict is not None or self.id in ledger.writers:
-                return None
-            keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
-            return Join(self.id, me, self._settings.capacity, keepers)
-
-        await self._append(next_entry)
-
     async def _append(self, next_entry: Callable[[], Entry | None]) -> None:
         """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything."""
         async with self._appending:
@@ -230,7 +240,7 @@ class Member:
                 name = Name(LEDGER, len(self.ledger))
                 value = encode(name, entry)
                 standing = await self._store.create(name, value)
-                _learn(self.ledger, name.number, standing)
+                self.ledger.learn(name.number, standing)
                 if standing != value:
                     await read(self._store, self.ledger)
 
@@ -278,12 +288,16 @@ class Member:
             await read(self._store, self.ledger)
 
     async def _enter(self) -> None:
-        await asyncio.sleep(self._settings.tick_s)
+        self.log.has_news.clear()
         with suppress(OSError):
             is_saved = self._is_leaving and self.log.confirmed == self.log.count
             await self._append_own(self._next_entry)
             if is_saved:
                 await self._fence(self._writer, self.log.count)
+                return
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.tick_s):
+                await self.log.has_news.wait()
 
     def _next_entry(self) -> Entry | None:
         ledger, author = self.ledger, self.id
@@ -295,15 +309,24 @@ class Member:
             wanted = ledger.wanted_voters()
             if wanted != ledger.voters[-1] and self.me in wanted:
                 return ChangeVoters(author, wanted)
+        self._has_company = self._has_company or self._have_all_come()
         if ledger.vacant:
-            has_waited = self._answered_s >= self._settings.wait_s
-            if has_waited or sum(1 for _ in ledger.live()) >= self._settings.hosts:
+            if self._has_company:
                 return Takeover(author, placement.place(ledger))
         elif not self._has_relieved and len(ledger.on_host(self.me.host)) == 1:
             if moves := placement.relieve(ledger, self._writer):
                 return Takeover(author, moves)
             self._has_relieved = True
         return None
+
+    def _have_all_come(self) -> bool:
+        """Or else have been waited for, by this host or by one that has placed islands since."""
+        since = self.ledger.entries[self._writer.joined :]
+        return (
+            self._answered_s >= self._settings.wait_s
+            or len({writer.host for writer in self.ledger.live()}) >= self._settings.hosts
+            or any(isinstance(entry, Takeover) for entry in since)
+        )
 
     def _next_report(self) -> Entry | None:
         """Breaks come first, since an island's owner alone may enter them."""

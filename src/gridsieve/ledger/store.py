@@ -2,6 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from typing import Annotated, Final
 
 from msgspec import Meta, Struct
@@ -26,6 +27,10 @@ class Damaged(InputError):
 class NoMajority(ConnectionError):
     """Too few of the disks that decide a name answer. They may be gone for good."""
 
+    def __init__(self, words: str, silent: Iterable[str] = ()) -> None:
+        super().__init__(words)
+        self.silent = list(silent)  # those hosts
+
 
 class Name(Struct, frozen=True, array_like=True):
     """A place in the ledger, or in a writer's log. No other name can be spelled."""
@@ -41,7 +46,8 @@ class Name(Struct, frozen=True, array_like=True):
         return f"{self.series}/{self.number}"
 
     def check_size(self, size: int) -> None:
-        limit = LARGEST_ENTRY if self.series == LEDGER else LARGEST_SEGMENT
+        """Entry 0 may hold the user's files, and so be as large as a segment."""
+        limit = LARGEST_ENTRY if self.series == LEDGER and self.number else LARGEST_SEGMENT
         if size > limit:
             raise Damaged(f"{self} has {size} bytes, which is over the limit of {limit >> 20} MiB")
 
@@ -49,7 +55,7 @@ class Name(Struct, frozen=True, array_like=True):
 class Voter(Struct, frozen=True, array_like=True):
     """One start of a host on one disk."""
 
-    host: str
+    host: str  # its place among the hosts, which another machine may take
     disk: str
     start: str  # it outlasts a writer that is fenced, so that the host keeps its vote
 

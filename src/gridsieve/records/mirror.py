@@ -79,6 +79,9 @@ class Mirror(Store):
             await self._do(self._add, name, value)
         return value
 
+    async def fetch(self, name: Name) -> bytes:
+        return await (self._inner.fetch(name) if self._inner else super().fetch(name))
+
     async def has(self, name: Name) -> bool:
         if self._inner is None:
             return name.number < await self._do(self._length, name.series)

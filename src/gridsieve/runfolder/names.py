@@ -32,6 +32,7 @@ PART = "part.json"
 RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
 INJECTED = "injected.hex"  # of an older release
+SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
@@ -44,6 +45,9 @@ _KEPT = (
     TABLED,
     GIVEN,
     "ledger",
+    f"{SPOOL}/*.segment",
+    f"{REGISTERS}*",
+    LABEL,
     INJECTED,
     f"{folders.DRAFT}*",
     *_STORE_COPIES,

@@ -7,13 +7,13 @@ from pathlib import Path
 from random import Random
 
 import pytest
-
 from gridsieve.engine.cluster.client import RETRY_S, Refusal
-from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.joining import Joining, NewRunCalled, Outset
 from gridsieve.engine.cluster.messages import Hello, Meet, Refused, Status, Welcome
 from gridsieve.engine.cluster.rollcall import RollCall
 from gridsieve.engine.cluster.saved import Out, Saved
+
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.joining import Joining, NewRunCalled, Outset
 from gridsieve.engine.live.layout import Layout
 from gridsieve.engine.live.part import Terms
 from gridsieve.errors import InputError, SimulatorError

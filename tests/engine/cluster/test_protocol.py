@@ -11,21 +11,21 @@ from contextlib import ExitStack, closing, contextmanager
 
 import psutil
 import pytest
+from gridsieve.engine.cluster.backup import Backup, fetch, send
+from gridsieve.engine.cluster.channel import Channel
+from gridsieve.engine.cluster.client import Caller, Client, Refusal
+from gridsieve.engine.cluster.collector import Collector
+from gridsieve.engine.cluster.messages import Abandon, List, Listing, Obey, Put, Stored, Welcome
+from gridsieve.engine.cluster.relay import Relay
+from gridsieve.engine.cluster.server import Server
 from hypothesis import given
 from hypothesis import strategies as st
 from live_rigs import NAMES, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster.backup import Backup, fetch, send
-from gridsieve.engine.cluster.channel import Channel
-from gridsieve.engine.cluster.client import Caller, Client, Refusal
-from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import Loop
-from gridsieve.engine.cluster.messages import Abandon, List, Listing, Obey, Put, Stored, Welcome
-from gridsieve.engine.cluster.relay import Relay
-from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.orderbook import OrderBook

@@ -1,0 +1,1 @@
+"""``gather`` from other machines."""

@@ -1,0 +1,107 @@
+"""How a host reaches the others and is reached. All of it runs on the hosts' loop."""
+
+import asyncio
+import errno
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, closing
+
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.loop import Tasks
+from gridsieve.errors import InputError
+from gridsieve.ledger import transport
+from gridsieve.ledger.registers import Reply, Request
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import NoMajority
+from gridsieve.ledger.transport import Call, TcpNetwork
+
+PING = "ping"  # the topic that every host serves
+
+Handler = Callable[[bytes], Awaitable[bytes]]
+
+
+def host_key(index: int) -> str:
+    """What the ledger calls a host. Any machine that is given its index takes its place."""
+    return f"{index:04}"
+
+
+class Contacts:
+    def __init__(self, hosts: Hosts, secret: bytes, ledger: Ledger) -> None:
+        self.handlers: dict[str, Handler] = {PING: _echo}  # by topic
+        self.vote: Callable[[Request], Awaitable[Reply]] | None = None
+        self.writer = ""  # that is here now
+        self.joined_at: int | None = None  # the entry from which on the ledger names new machines
+        # Two pools of connections, so that no vote waits for a slow call.
+        self.votes, self.calls = (TcpNetwork(secret, self._locate) for _ in range(2))
+        self._hosts, self._secret, self._ledger = hosts, secret, ledger
+
+    async def listen(self, exits: AsyncExitStack, address: str) -> None:
+        port = self._hosts.port
+        try:
+            listener = socket.create_server((address, port), backlog=socket.SOMAXCONN)
+        except OSError as error:
+            advice = "Is the run already going? Else choose another --port"
+            why = advice if error.errno == errno.EADDRINUSE else error.strerror
+            raise InputError(f"cannot listen on {address}, port {port}. {why}") from None
+        exits.enter_context(listener)
+        exits.enter_context(closing(self.votes))
+        exits.enter_context(closing(self.calls))
+        tasks = await exits.enter_async_context(Tasks())
+        tasks.start(transport.serve(listener, self._secret, self._vote, self._take))
+
+    async def call(self, index: int, call: Call, timeout_s: float = transport.TIMEOUT_S) -> bytes:
+        if index == self._hosts.here:
+            return await self._take(call)
+        return await self.calls.call(host_key(index), call, timeout_s)
+
+    def name_of(self, index: int) -> str:
+        """As in ``--hosts``, unless another machine has come in under that index since."""
+        listed = self._hosts.names[index : index + 1]
+        starts = self._ledger.on_host(host_key(index))
+        if latest := max(starts, key=lambda writer: writer.joined, default=None):
+            is_newer = self.joined_at is not None and latest.joined > self.joined_at
+            if is_newer or not listed:
+                return latest.name
+        return listed[0] if listed else ""
+
+    def label(self, index: int) -> str:
+        return f"host {index} ({self.name_of(index)})"
+
+    def explain(self, error: OSError) -> str:
+        """In the user's words for the hosts."""
+        if not (isinstance(error, NoMajority) and error.silent):
+            return str(error)
+        causes = []
+        for host in error.silent:
+            trouble = self.votes.troubles.get(host)
+            causes.append(f"{self.label(int(host))}: {words(trouble) if trouble else 'no answer'}")
+        return f"{error}. {'; '.join(causes)}"
+
+    async def _vote(self, request: Request) -> Reply:
+        if self.vote is None:
+            raise ConnectionError("it does not keep the run on its disk")
+        return await self.vote(request)
+
+    async def _take(self, call: Call) -> bytes:
+        if call.writer not in ("", self.writer):
+            raise ConnectionError("that start of the host has ended")
+        if (handler := self.handlers.get(call.topic)) is None:
+            raise ConnectionError("it is not ready for this")
+        return await handler(call.body)
+
+    async def _locate(self, host: str) -> tuple[str, int]:
+        """Anew for each connection, since a name may lead to a replacement by now."""
+        if not (name := self.name_of(int(host))):
+            raise ConnectionError("it is not among --hosts")
+        try:
+            return await asyncio.to_thread(self._hosts.look_up, name), self._hosts.port
+        except InputError as error:
+            raise ConnectionError(str(error)) from None
+
+
+async def _echo(body: bytes) -> bytes:
+    return body
+
+
+def words(error: OSError) -> str:
+    return error.strerror or str(error)

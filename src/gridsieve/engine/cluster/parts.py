@@ -1,0 +1,92 @@
+"""The folder in which a host other than 0 keeps its part of a run, and which run that is."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import count
+from pathlib import Path
+
+from msgspec import Struct, json
+
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.terms import Out
+from gridsieve.errors import InputError
+from gridsieve.records.mirror import read_ledger
+from gridsieve.records.raw import FOLDER
+from gridsieve.runfolder import names
+from gridsieve.system import folders
+
+
+class Label(Struct):
+    """What the ledger does not say of a part."""
+
+    out: Out  # of the command that made it
+    is_dismissed: bool = False  # its run has a verdict and a folder
+
+    @staticmethod
+    def read(folder: Path) -> "Label | None":
+        with suppress(OSError, ValueError):
+            return json.decode((folder / FOLDER / names.LABEL).read_bytes(), type=Label)
+        return None
+
+    def save(self, folder: Path) -> None:
+        folders.make(folder / FOLDER)
+        folders.replace(folder / FOLDER / names.LABEL, json.encode(self))
+
+
+def run_in(folder: Path) -> str:
+    """Empty if the folder holds nothing of any run."""
+    from gridsieve.gathering import sources
+
+    if (ledger := read_ledger(folder)).entries:
+        return ledger.start.author
+    return mark.run if (mark := sources.mark_of(folder)) else ""
+
+
+def find(out: Path, hosts: Hosts, run: str = "") -> Path | None:
+    """This host's part of that run, or else of the last in ``out``. It may have been set aside."""
+    usual = hosts.folder(out)
+    if not hosts.is_guest:
+        return usual
+    earlier = usual.parent.glob(f"earlier-*-{usual.name}")
+    for folder in (usual, *sorted(earlier, key=lambda path: -path.stat().st_ctime_ns)):
+        label = Label.read(folder)
+        if run_in(folder) == run if run else label and label.out.is_named_by(Out.of(out)):
+            return folder
+    return None
+
+
+def is_dismissed(folder: Path | None) -> bool:
+    label = Label.read(folder) if folder else None
+    return label is not None and label.is_dismissed
+
+
+@contextmanager
+def holding(out: Path, hosts: Hosts) -> Iterator[Path]:
+    """Find or make the part, and hold it. That of another run is set aside, and never removed."""
+    folder = find(out, hosts)
+    if folder is None or is_dismissed(folder):
+        folder = hosts.folder(out)
+        has_lost_its_label = read_ledger(folder).entries and not Label.read(folder)
+        if run_in(folder) and not has_lost_its_label:
+            _set_aside(folder)
+    try:
+        folders.make(folder)
+        foreign = {path.name for path in folder.iterdir()} - {FOLDER, "state"}
+    except OSError as error:
+        raise InputError(f"{folder}: cannot use this folder: {error.strerror}") from None
+    if (foreign and not run_in(folder)) or names.has_foreign_records(folder):
+        raise folders.taken(folder)
+    with folders.running(folder):
+        try:
+            yield folder
+        finally:
+            with suppress(OSError):  # it goes only if a refused start has left it empty
+                folder.rmdir()
+
+
+def _set_aside(folder: Path) -> None:
+    """``gather`` still finds it. Raises ``InputError`` while a command holds it."""
+    with folders.running(folder):
+        run = run_in(folder)[:8]
+        free = (folder.with_name(f"earlier-{run}{'_' * n}-{folder.name}") for n in count())
+        folder.rename(next(name for name in free if not name.exists()))

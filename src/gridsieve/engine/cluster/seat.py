@@ -1,0 +1,449 @@
+"""A host's seat in a run, on one machine too: its store, and its member of the ledger.
+
+Those live on the hosts' loop. The calls here block, and any other thread may make them.
+"""
+
+import asyncio
+import math
+import os
+import time
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+from threading import local
+from typing import TypeVar
+
+from msgspec import msgpack
+
+from gridsieve import plugins
+from gridsieve.control.law import LAW
+from gridsieve.engine.cluster import terms
+from gridsieve.engine.cluster.contacts import PING, Contacts, host_key
+from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts
+from gridsieve.engine.cluster.joining import Joining
+from gridsieve.engine.cluster.loop import Job, Loop, Tasks
+from gridsieve.engine.cluster.parting import Parting
+from gridsieve.engine.cluster.stores import kind_of_store, open_store
+from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.ledger.entries import Order, Segment, Start, Verdict
+from gridsieve.ledger.log import Report, read_segment
+from gridsieve.ledger.member import Duty, Member, Settings, read
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Name
+from gridsieve.ledger.transport import TIMEOUT_S, Call
+from gridsieve.records.mark import Mark
+from gridsieve.records.mirror import read_ledger
+from gridsieve.records.raw import FOLDER, OUTPUTS
+from gridsieve.scenario.model import Scenario
+from gridsieve.system import cgroups
+from gridsieve.system.version import build
+
+CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs/performance.md
+CREW = 8  # hosts over which --spread deals an island, if the numbers work out
+_READ_AHEAD = 8  # segments
+_LOOK_S, _RETRY_S = 0.05, 0.25
+
+Result = TypeVar("Result")
+
+
+class Seat:
+    """It has no thread, socket or file until ``join``, so that its user can fork first."""
+
+    member: Member
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        out: Path,
+        folder: Path,
+        hosts: Hosts,
+        secret: bytes,
+        *,
+        slowdown: float | None = None,
+        resumes: bool = False,
+    ) -> None:
+        self.out, self.folder, self.hosts = out.absolute(), folder.absolute(), hosts
+        self.secret, self.resumes, self.alone = secret, resumes, hosts.is_alone
+        self.names = hosts.names
+        self.index, self.name = hosts.here, hosts.names[hosts.here].rpartition("@")[2]
+        self.address = "127.0.0.1" if self.alone else hosts.addresses()[self.index]
+        self.first_port = 0 if self.alone else hosts.port + 1
+        self.wait_s, self.silence_s = hosts.wait_s or START_S, hosts.wait_s or SILENCE_S
+        self.spread = CREW if hosts.spread else 1
+        self.tend: Callable[[], None] = lambda: None  # ``check`` calls it
+        self.loop = Loop()
+        self.makes_folder = not hosts.is_guest  # another host does only once it has stood by
+        self.has_run = False  # a round
+        self.given_out, self._scenario = out, scenario
+        self._copy = plugins.current()  # of the user's files
+        if self._copy and (resumes or not self.alone):
+            self._copy.recall_outputs(self.folder / FOLDER / OUTPUTS)
+        self._terms = terms.of(scenario, slowdown, None if self.alone else hosts.spread)
+        self._terms["kind of store"] = kind_of_store(hosts)
+        self._ledger, self._copies = Ledger(), local()
+        self.contacts = Contacts(hosts, secret, self._ledger)
+        self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
+        self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
+        self._joining: Joining | None = None
+        self._running: Job[None] | None = None
+        self._fetches: list[Job[None]] = []
+        self._ended: set[tuple[int, int]] = set()  # the islands and epochs that it has reported so
+
+    @property
+    def has_joined(self) -> bool:
+        return self._running is not None
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self._ledger.entries)
+
+    @property
+    def has_verdict(self) -> bool:
+        return self._ledger.verdict is not None
+
+    @property
+    def is_calling_roll(self) -> bool:
+        return self._joining is not None and self._joining.is_calling_roll
+
+    @property
+    def run(self) -> str:
+        return self._ledger.start.author
+
+    @property
+    def writer(self) -> str:
+        return self.member.id
+
+    @property
+    def ledger(self) -> Ledger:
+        """The calling thread's own copy, which changes only when that thread asks for it."""
+        own: Ledger = vars(self._copies).setdefault("ledger", Ledger())
+        for entry in self._ledger.entries[len(own) :]:
+            own.apply(entry)
+        return own
+
+    @property
+    def count(self) -> int:
+        return self.member.log.count
+
+    @property
+    def synced(self) -> int:
+        return self.member.log.synced
+
+    @property
+    def confirmed(self) -> int:
+        return self.member.log.confirmed
+
+    @property
+    def trouble(self) -> OSError | None:
+        """Why the store lacks this writer's next segment."""
+        error = self.member.trouble
+        return error and ConnectionError(self._on_loop(self.contacts.explain, error))
+
+    def key(self, purpose: str) -> bytes:
+        return terms.key(self.secret, self.run, purpose)
+
+    def mark(self) -> Mark:
+        plug_ins, files = plugins.digests(self._scenario)
+        return Mark(
+            run=self.run,
+            hosts=self.hosts.names,
+            version=build(),
+            law=LAW,
+            plug_ins=plug_ins,
+            files=files,
+            secret=terms.check_value(self.secret, self.run),
+        )
+
+    def address_of(self, writer: str) -> str:
+        """Raises ``OSError`` if its name leads nowhere."""
+        index = self.ledger.writers[writer].index
+        if index == self.index:
+            return self.address
+        try:
+            return self.hosts.look_up(self._on_loop(self.contacts.name_of, index))
+        except InputError as error:
+            raise ConnectionError(str(error)) from None
+
+    def join(
+        self,
+        payload: Callable[[str], bytes] = lambda _: b"",
+        checks: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Begin the run, or go on with it as a new writer. One with a verdict is only read.
+
+        ``payload`` makes that of entry 0 from the run's id. ``checks`` may raise, to end the wait.
+        """
+        if self._running is not None:
+            self._running.close()
+        with closing(self.loop.start(self._join(payload))) as joining:
+            while not joining.is_done(_LOOK_S):
+                checks()
+                self.tend()
+            joining.result()
+        self._running = self.loop.start(self._take_part())
+
+    def check(self) -> None:
+        """Raises ``Superseded`` if this host is to join again, and else whatever has ended it."""
+        self.tend()
+        if self._running is not None and self._running.is_done():
+            self._running.result()
+
+    def stand_by(self) -> bool:
+        """After the verdict, until it is dismissed. True: it is to stand in for host 0."""
+        with closing(self.loop.start(self._parting.stand_by(self.silence_s))) as waiting:
+            return waiting.result()
+
+    @contextmanager
+    def dismissing(self) -> Iterator[None]:
+        """The other hosts stand by during the block. If that fails, the next one stands in."""
+        self.loop.run(self._parting.announce())
+        yield
+        self.loop.run(self._parting.dismiss())
+
+    def close_store(self) -> None:
+        """Its files may then be removed. The host still takes calls."""
+        if self._running is not None:
+            self._running.close()
+        for job in self._fetches:
+            job.close()
+        self.loop.run(self._keeping.aclose())
+
+    def close(self) -> None:
+        self.close_store()
+        self.loop.run(self._listening.aclose())
+        self.loop.close()
+
+    def duties(self) -> dict[int, Duty]:
+        return self._on_loop(self.member.duties)
+
+    def helping(self) -> dict[int, tuple[int, str]]:
+        """The epoch and owner of each island of which this writer is to run a share."""
+        ledger = self.ledger
+        own = ledger.writers.get(self.writer)
+        islands = ((number, ledger.islands[number]) for number in sorted(own.helps if own else ()))
+        return {number: (one.epoch, one.owner) for number, one in islands if one.owner}
+
+    def cut(self, payload: bytes, reports: Iterable[Report] = ()) -> int:
+        told = list(reports)
+        self._ended.update((one.island, one.epoch) for one in told if one.state != "running")
+        self.has_run = self.has_run or any(one.rounds for one in told)
+        return self._on_loop(self.member.log.cut, payload, told)
+
+    def has_room(self) -> bool:
+        return self._on_loop(self.member.log.has_room)
+
+    def refresh(self) -> None:
+        """Read the store's ledger now."""
+        self.loop.run(self._read())
+
+    def order(self, id: str, make: Callable[[Ledger], tuple[list[int], bytes]]) -> Order:
+        """As ``Member.order``. ``make`` runs on the loop."""
+        try:
+            return self.loop.run(self.member.order(id, make))
+        except OSError as error:
+            raise ConnectionError(self._on_loop(self.contacts.explain, error)) from None
+
+    def tell(self, topic: str, payload: bytes) -> None:
+        """Enter a note, unless this writer has entered the same."""
+
+        def unless_told(ledger: Ledger) -> bytes | None:
+            told = ((note.author, note.payload) for note in ledger.notes.get(topic, []))
+            return None if (self.writer, payload) in told else payload
+
+        self.loop.run(self.member.note(topic, unless_told))
+
+    def require_same_inputs(self) -> None:
+        """Once plug-ins have started here, and before they run a round."""
+        if self._copy is None or (self.alone and not self.resumes):
+            return
+        if not self.alone:
+            self._copy.seal()
+        own = terms.own_inputs(self._copy)
+
+        def untold(ledger: Ledger) -> bytes | None:
+            new = terms.news(own, terms.entered_inputs(ledger))
+            is_told = not new and terms.have_told(ledger, [self.writer])
+            return None if is_told else msgpack.encode(new)
+
+        while self.ledger.verdict is None and untold(self.ledger) is not None:
+            with suppress(OSError):
+                self.loop.run(self.member.note(terms.INPUTS, untold))
+                break
+            self._pause()
+        deadline = time.monotonic() + self.wait_s
+        while name := terms.differing_input(own, terms.entered_inputs(ledger := self.ledger)):
+            # It may yet turn out to be a log that another host's plug-in writes.
+            busy = (writer.id for writer in ledger.live() if writer.owns or writer.helps)
+            if terms.have_told(ledger, busy) or time.monotonic() > deadline:
+                raise InputError(f"the run has another version of {name}, or one host lacks it")
+            self._pause()
+        terms.take_outputs(self._copy, terms.entered_inputs(ledger))
+
+    def is_to_conclude(self) -> bool:
+        return self.writer in self.ledger.writers and self._on_loop(self.member.is_to_conclude)
+
+    def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
+        return self.loop.run(self.member.conclude(payload, as_of))
+
+    def leave(self, wait_s: float) -> bool:
+        """After the last cut. False: the store still lacks some of what this disk has."""
+        assert self._running is not None
+        self._on_loop(self.member.leave)
+        self._running.is_done(wait_s)
+        return self.confirmed == self.count
+
+    def segment(self, writer: str, number: int) -> Segment:
+        return self.loop.run(read_segment(self.store, Name(writer, number)))
+
+    def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
+        """Without the empty ones, with which a writer only shows that it lives."""
+        names = (Name(writer, number) for number in numbers)
+        reads = (self.loop.start(read_segment(self.store, name)) for name in names)
+        ahead = deque(islice(reads, _READ_AHEAD))
+        try:
+            while ahead:
+                if payload := ahead.popleft().result().payload:
+                    yield payload
+                ahead.extend(islice(reads, 1))
+        finally:
+            for job in ahead:
+                job.close()
+
+    def fetch(self, islands: Collection[int] | None, wait_s: float = math.inf) -> Job[None]:
+        """Begin to copy these islands' spans into this host's folder.
+
+        The job fails with an ``OSError`` if the store still lacks any of them after ``wait_s``.
+        """
+
+        async def insist() -> None:
+            deadline = time.monotonic() + wait_s
+            while True:
+                try:
+                    return await self.store.fetch_spans(self._ledger, islands)
+                except OSError as error:
+                    if time.monotonic() >= deadline:
+                        raise ConnectionError(self.contacts.explain(error)) from None
+                await asyncio.sleep(_RETRY_S)
+
+        self._fetches = [job for job in self._fetches if not job.is_done()]
+        self._fetches.append(job := self.loop.start(insist()))
+        return job
+
+    def length(self, writer: str, known: int = 0) -> int:
+        return self.loop.run(self.store.length(writer, known))
+
+    def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
+        """It runs in a thread. What it raises is the caller's ``OSError``."""
+        self.contacts.handlers[topic] = lambda body: asyncio.to_thread(handler, body)
+
+    def call(self, writer: str, topic: str, body: bytes, timeout_s: float = TIMEOUT_S) -> bytes:
+        """It may arrive twice. Raises ``OSError`` if that writer is not there, or is silent."""
+        return self.loop.run(self.acall(writer, topic, body, timeout_s))
+
+    async def acall(
+        self, writer: str, topic: str, body: bytes, timeout_s: float = TIMEOUT_S
+    ) -> bytes:
+        if (known := self._ledger.writers.get(writer)) is None:
+            raise ConnectionError("this host has not heard of that one yet")
+        return await self.contacts.call(known.index, Call(topic, body, writer), timeout_s)
+
+    def _on_loop(self, function: Callable[..., Result], *arguments: object) -> Result:
+        async def call() -> Result:
+            return function(*arguments)
+
+        return self.loop.run(call())
+
+    def _pause(self) -> None:
+        time.sleep(_LOOK_S)
+        if self._running is not None and self._running.is_done():
+            self._running.result()
+
+    async def _read(self) -> None:
+        await read(self.store, self._ledger)
+
+    async def _open(self) -> Joining:
+        remembered = self.folder if read_ledger(self.folder).entries else None
+        self.store, self._spool, self._me, place = await open_store(
+            self._keeping, self.hosts, self.folder, self._ledger, self.contacts
+        )
+        if not self.alone:
+            await self.contacts.listen(self._listening, self.address)
+        return Joining(
+            *(self.hosts, self.contacts, self.store, place, self._terms, self.secret),
+            *(self.given_out, self.resumes, self.wait_s, remembered),
+        )
+
+    async def _join(self, payload: Callable[[str], bytes]) -> None:
+        self._joining = self._joining or await self._open()
+        capacity = max(1, round(cgroups.cores() * CONTROLLERS_PER_CORE))
+        settings = Settings(capacity, len(self.hosts.names), self.silence_s)
+        settings = replace(settings, index=self.index, name=self.name)
+        id = os.urandom(8).hex()
+        member = Member(id, self._me, settings, self._ledger, self.store, self._spool)
+
+        def start(all_terms: terms.Terms) -> Start:
+            sizes = [island.size for island in self._scenario.islands]
+            return Start(id, all_terms, sizes, self.spread, payload(id))
+
+        await self._joining.join(member, start, self._admit)
+        self.member, self.contacts.writer = member, id
+        if self.contacts.joined_at is None and id in self._ledger.writers:
+            self.contacts.joined_at = self._ledger.writers[id].joined
+
+    def _admit(self) -> None:
+        if self._ledger.verdict is not None:
+            return
+        self._require_not_replaced()
+        if self._copy is not None and self.alone:  # on many hosts, a log may pass for an input
+            entered = terms.entered_inputs(self._ledger)
+            if name := terms.differing_input(self._copy.digests(), entered):
+                raise InputError(
+                    f"{self.given_out}: its run was started with another version of {name}. "
+                    "Give what it was started with, or name a new folder"
+                )
+
+    def _require_not_replaced(self) -> None:
+        """Of two machines under one index, the one that came later stays."""
+        first_joins: dict[str, int] = {}
+        for writer in self._ledger.writers.values():
+            if writer.host == host_key(self.index):
+                first_joins.setdefault(writer.join.voter.start, writer.joined)
+        if self._me.start in first_joins and [*first_joins][-1] != self._me.start:
+            raise SimulatorError(f"another machine has replaced this one as host {self.index}")
+
+    async def _take_part(self) -> None:
+        async with Tasks() as tasks:
+            steps = tasks.start(self.member.run()), tasks.start(self._give_up_when_stuck())
+            try:
+                await next(asyncio.as_completed(steps))
+            except Superseded:
+                self._require_not_replaced()
+                raise
+
+    async def _give_up_when_stuck(self) -> None:
+        """A host with rounds to run outlasts any outage. One without would wait for ever."""
+        member, silent_s, tick_s = self.member, 0.0, 0.25
+        while True:
+            confirmed = member.log.confirmed
+            await asyncio.sleep(tick_s)  # counted in ticks, so that a suspend is no silence
+            silent_s = silent_s + tick_s if member.log.confirmed == confirmed else 0.0
+            if silent_s >= 2 * self.silence_s and not await self._has_rounds_left():
+                why = self.contacts.explain(member.trouble or TimeoutError("timed out"))
+                raise SimulatorError(
+                    f"the run cannot go on: {why}. Nothing is lost: the same command goes on with "
+                    "it, and `gridsieve gather` judges what there is"
+                )
+
+    async def _has_rounds_left(self) -> bool:
+        own = ((island, duty.epoch) for island, duty in self.member.duties().items())
+        if not self._ended.issuperset(own):
+            return True
+        helped = (self._ledger.islands[one] for one in self._ledger.writers[self.writer].helps)
+        for owner in {island.owner for island in helped if island.owner}:
+            with suppress(OSError):
+                await self.acall(owner, PING, b"")
+                return True
+        return False

@@ -1,0 +1,105 @@
+"""Which store a run has: the one of ``--store``, the hosts' own disks, or the run folder."""
+
+import asyncio
+import os
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+from typing import NamedTuple
+
+from gridsieve.engine.cluster.contacts import Contacts, host_key
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.loop import Tasks
+from gridsieve.errors import InputError
+from gridsieve.ledger.folder import FolderSpool, FolderStore
+from gridsieve.ledger.hosts import HostsStore
+from gridsieve.ledger.log import Spool
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Name, Store, Voter
+from gridsieve.records.mirror import Mirror
+from gridsieve.records.raw import FOLDER
+from gridsieve.runfolder import names
+
+SPOOL, REGISTERS = Path(FOLDER, names.SPOOL), Path(FOLDER, names.REGISTERS)  # in a host's folder
+_REPAIR_S = 1.0
+
+
+class Opened(NamedTuple):
+    store: Mirror
+    spool: Spool
+    me: Voter
+    place: str  # for messages
+
+
+class _OwnStore(Mirror):
+    """The run folder is its only host's spool too, so that each segment is written once."""
+
+    def __init__(self, folder: Path, ledger: Ledger) -> None:
+        super().__init__(folder, None)
+        self._writers = ledger.writers
+        self._standing: dict[Name, bytes] = {}  # saved, and not yet asked for
+
+    async def create(self, name: Name, value: bytes) -> bytes:
+        return self._standing.pop(name, None) or await super().create(name, value)
+
+    async def save(self, name: Name, value: bytes) -> None:
+        self._standing[name] = await super().create(name, value)
+
+    async def drop(self, name: Name) -> None:
+        """The store goes on needing it."""
+
+    async def load(self) -> dict[Name, bytes]:
+        """The end of each log, which tells what the stores here go on from."""
+        found = {}
+        for writer in list(self._writers):
+            for number in range(await self.length(writer))[-2:]:  # the last may be a tombstone
+                found[Name(writer, number)] = await self.fetch(Name(writer, number))
+        return found
+
+
+def kind_of_store(hosts: Hosts) -> str:
+    """A run stays in its kind. A folder's copy of the ledger must never pass for the ledger."""
+    return "shared" if hosts.store is not None else "folder" if hosts.is_alone else "disks"
+
+
+def shared_store(place: str) -> Store:
+    if place.startswith("s3://"):
+        from gridsieve.ledger.bucket import BucketStore
+
+        return BucketStore(place)
+    if "://" in place:
+        raise InputError("--store: give a folder, or s3://bucket/prefix")
+    return FolderStore(Path(place))
+
+
+async def open_store(
+    exits: AsyncExitStack,
+    hosts: Hosts,
+    folder: Path,
+    ledger: Ledger,
+    contacts: Contacts,
+) -> Opened:
+    me = Voter(host_key(hosts.here), "", os.urandom(8).hex())
+    if hosts.store is not None:
+        shared = Mirror(folder, shared_store(hosts.store))
+        return Opened(shared, FolderSpool(folder / SPOOL), me, hosts.store)
+    if hosts.is_alone:
+        own = _OwnStore(folder, ledger)
+        return Opened(own, own, me, str(folder))
+
+    from gridsieve.ledger.disk import SqliteDisk
+
+    disk = exits.enter_context(closing(SqliteDisk(folder / REGISTERS)))
+    me = Voter(me.host, disk.id, me.start)
+    everybody = [host_key(index) for index in range(len(hosts.names))]
+    store = HostsStore(me, everybody, ledger, disk, contacts.votes)
+    contacts.vote = store.answer
+    exits.push_async_callback(store.close)
+    exits.callback(setattr, contacts, "vote", None)
+    (await exits.enter_async_context(Tasks())).start(_keep_repairing(store))
+    return Opened(Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' disks")
+
+
+async def _keep_repairing(store: HostsStore) -> None:
+    while True:
+        await asyncio.sleep(_REPAIR_S)
+        await store.repair()
