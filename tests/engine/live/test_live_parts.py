@@ -189,8 +189,8 @@ def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
 
 
 def test_a_plant_link_takes_only_what_its_other_end_sealed():
-    def end(key=b"k", incarnation=5):
-        return wires.PlantLink(3, key * 32, incarnation)
+    def end(key=b"k"):
+        return wires.PlantLink(3, key * 32)
 
     link, command = end(), command_bytes(1.01, 7)
     sealed = end().seal(7, command)
@@ -202,7 +202,6 @@ def test_a_plant_link_takes_only_what_its_other_end_sealed():
         assert link.open(altered, len(command)) is None
     assert link.open(sealed, len(command)) == command
     assert link.open(sealed, len(command)) is None  # a copy
-    assert link.open(end(incarnation=0).seal(8, command), len(command)) is None
 
 
 @pytest.mark.parametrize(("given", "setpoint"), [(50, 1), (49, 1.01), (40, 1.01), (39, 1)])

@@ -2,11 +2,9 @@
 
 import os
 import pickle
-from collections.abc import Sequence
 from io import BytesIO
 from typing import NamedTuple
 
-from gridsieve._native.udp import Port
 from gridsieve.scenario.model import Event
 
 
@@ -26,27 +24,12 @@ class Order(NamedTuple):
     reinstatements: dict[int, bytes]  # by worker, sealed with its key: they may hold new keys
 
 
-class Move(NamedTuple):
-    """Another host has come back at a new address."""
-
-    host: int
-    address: str
-
-
 class OrderReader:
-    """Reads a file of orders that the launcher appends to. The shared clock says how long it is.
+    """Reads a file of orders that the launcher appends to. The shared clock says how long it is."""
 
-    The worker's ``port`` follows each move in that file. ``hosts`` has the host of each address.
-    """
-
-    def __init__(
-        self, descriptor: int, port: Port | None = None, hosts: Sequence[int] = ()
-    ) -> None:
+    def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
-        self._port = port
-        self._hosts = hosts
         self._offset = 0
-        self.moves: list[Move] = []
 
     def read(self, size: int) -> list[Order]:
         """Those that have come since the last call."""
@@ -55,11 +38,6 @@ class OrderReader:
         new = BytesIO(os.pread(self._descriptor, size - self._offset, self._offset))
         orders = []
         while self._offset + new.tell() < size:
-            if not isinstance(order := pickle.load(new), Move):
-                orders.append(order)
-            elif self._port is not None:
-                self.moves.append(order)
-                for index in (at for at, host in enumerate(self._hosts) if host == order.host):
-                    self._port.move(index, order.address)
+            orders.append(pickle.load(new))
         self._offset = size
         return orders

@@ -19,7 +19,7 @@ from gridsieve.engine.live.processes.clock import PLANT_LEAD, SharedClock
 from gridsieve.engine.live.processes.link_end import LinkEnd
 from gridsieve.engine.live.processes.mates import Mate, Mates
 from gridsieve.engine.live.processes.observer import Observer
-from gridsieve.engine.live.processes.status import ANSWERED, DONE, LAGGARD, MATES_END, StatusPages
+from gridsieve.engine.live.processes.status import ANSWERED, DONE, LAGGARD, StatusPages
 from gridsieve.engine.live.processes.wires import PlantLink, Send
 from gridsieve.records.observations import MonitorGap
 
@@ -155,7 +155,7 @@ class Lockstep:
             self._observer.tell(MonitorGap(min(frozen), frozen[1], 0.0))
             clock.skip_to(mates.floor)
         for mate in mates.by_host.values():
-            pages.set(self._monitor, ANSWERED + mate.seat, mate.answered())
+            pages.set(self._monitor, ANSWERED + mate.host, mate.answered())
         position = clock.position()
         outgoing: list[tuple[int, bytes]] = []
         own.stepped = own.answered = math.inf
@@ -166,11 +166,9 @@ class Lockstep:
         for worker, phase in self._phases.items():
             own.stepped = min(own.stepped, max(pages.get(worker, DONE), float(clock.first)) + phase)
         mates.move_to(clock.position())
-        own.end = clock.end
         return outgoing
 
     def beat(self, frozen: float) -> None:
         """See ``Mates.beat``."""
         self.mates.beat(frozen)
         self._pages.set(self._monitor, LAGGARD, float(self.mates.laggard() + 1))
-        self._pages.set(self._monitor, MATES_END, float(self.mates.end()))
