@@ -15,29 +15,28 @@ from gridsieve import plugins
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import restoring
 from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.crew import Crew, muster
 from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.outbox import Outbox, Piece
-from gridsieve.engine.live.recorder import Recorder
-from gridsieve.engine.live.startup import Startup
+from gridsieve.engine.live.recorder import SEGMENT_S, Recorder
+from gridsieve.engine.live.shares import Charter
+from gridsieve.engine.live.startup import Dismissed, Startup
 from gridsieve.engine.live.supervision import TICK_S, Supervision
 from gridsieve.errors import MachineError, SimulatorError, Superseded
 from gridsieve.ledger.log import Breach, Report
 from gridsieve.ledger.member import Duty
 from gridsieve.records.info import HostRecord, RunInfo
-from gridsieve.records.observations import Broken, LateStart, Note, Observation, Turn
+from gridsieve.records.observations import Broken, LateStart, Note, Observation
 from gridsieve.records.orders import End
 from gridsieve.records.segment import Start
 
 State = Literal["running", "stopped", "ended"]
 
 _LOOK_S = 0.005
+_LAST_RECORDS_S = 2.0  # for which a host that leaves waits for its helpers
 _COPIES = 2  # of its own records, that a host of several is to have room for
-
-
-class _Dismissed(Exception):
-    """The cell is to go no further on this host."""
 
 
 class Cell(Thread):
@@ -53,7 +52,6 @@ class Cell(Thread):
         self.inbox: SimpleQueue[Observation] = SimpleQueue()  # for its log
         self.is_leaving = False  # with its host
         self._host, self._seat, self._outbox = host, host.seat, outbox
-        self._part = host.part(sorted(duties))
         self._numbers = {host.scenario.islands[number].name: number for number in duties}
         self._breaches: list[tuple[int, Breach]] = []  # that have not been reported
         self._rounds = 0  # that count
@@ -62,13 +60,15 @@ class Cell(Thread):
 
     def run(self) -> None:
         try:
-            with suppress(_Dismissed), ExitStack() as exits:
+            with suppress(Dismissed), ExitStack() as exits:
                 self._run(exits)
         except BaseException as error:
             self.error = error
 
     def _run(self, exits: ExitStack) -> None:
-        host, part = self._host, self._part
+        host, epochs = self._host, {number: duty.epoch for number, duty in self.duties.items()}
+        crew = muster(host, list(epochs), self.duties[min(epochs)].helpers)
+        self._part = part = host.part(epochs, crew)
         self._seat.fetch([number for number, duty in self.duties.items() if duty.base])
         restored = restoring.restore(part.folder, part.scenario, self.duties, self._payloads)
         first = self._rounds = restored.first
@@ -77,17 +77,20 @@ class Cell(Thread):
         self._recorder.add(*restored.found)
         dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)
+        self._crew = Crew(host, part, Charter(epochs, list(crew), first))
+        exits.callback(self._crew.close)
+        self._dispatcher.forward = self._crew.post
         try:
             with ExitStack() as processes:
                 if self._dispatcher.has_rounds():
                     self._run_rounds(restored, processes)
-        except _Dismissed:
+        except Dismissed:
             pass
         except (SimulatorError, OSError) as error:
             if isinstance(error, Superseded):
                 raise
             if isinstance(error, MachineError | OSError) and host.is_replaceable:
-                self._recorder.add(Note(self._rounds, f"{self._label()}{error}"))
+                self._recorder.add(Note(self._rounds, f"{self._host.label}{error}"))
                 with suppress(OSError):
                     self._send(self._recorder.close(self._rounds, "released"), "running")
                 raise
@@ -103,25 +106,30 @@ class Cell(Thread):
 
     def _run_rounds(self, restored: restoring.Restored, exits: ExitStack) -> None:
         host, part, recorder = self._host, self._part, self._recorder
-        first, start = restored.first, self._start
+        first, start, crew = restored.first, self._start, self._crew
         part.check_limits(first, 1 if self._seat.alone else _COPIES)
+        crew.invite(restored.states)
         startup = Startup(part, first, exits, self._check_start, host.progress.note)
-        configs = Configs(part, [startup.ports], restored.left_off)
-        group = startup.spawn(configs, self._dispatcher.brief(configs))
+        self._until(crew.has_ports, self._check_start)
+        ports = [startup.ports, *crew.ports()]
+        configs = Configs(part, ports, restored.left_off)
+        early = self._dispatcher.brief(configs)
+        crew.spawn(ports)
+        group = startup.spawn(configs, early)
         start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
-        startup.warm_up(host.rig.usual_s)
+        startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._seat.require_same_inputs()
+        self._until(crew.is_ready, self._check_start)
         checkpoint = self._send(recorder.cut(first)[0], "running")
         self._until(lambda: self._seat.synced > checkpoint, self._check_start)
 
-        for node, delay in zip(part.own_nodes(), configs.delays, strict=True):
-            if delay:
-                recorder.add(Turn(first, first + delay, node))
+        recorder.add(*configs.turns(first))
         start.mark, start.slowdown = self._seat.mark(), startup.slowdown
-        start.started_unix = startup.set_clock()
+        start.started_unix = startup.set_clock(crew.lead_s)
         recorder.begin(start)
         self._dispatcher.attach(configs, group)
         exits.callback(lambda: self._dispatcher.detach(self._rounds))  # before the group closes
+        crew.follow(group.clock)
         if (late := startup.start()) > first:
             recorder.add(LateStart(first, late))
         host.started(startup.slowdown)
@@ -141,24 +149,47 @@ class Cell(Thread):
             group.clock.pause(not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
+            self._crew.follow(group.clock)
             if supervision.tick():
-                self._rounds = supervision.rounds
-                frames, is_checkpoint = self._recorder.cut(self._rounds)
-                self._outbox.put(self, Piece(frames, self._reports("running", is_checkpoint)))
+                self._cut(supervision.rounds)
             startup.advise(supervision.rounds)
         startup.advise(math.inf)
         self._dispatcher.detach(supervision.rounds)
         if not self._is_over:
             supervision.cut_short()
+        self._crew.follow(group.clock)
         supervision.run_out()
         furthest, failure = supervision.finish(), supervision.failure
-        self._rounds = supervision.rounds
+        self._await_helpers(supervision.rounds, failure is not None)
         if isinstance(failure, MachineError) and host.is_replaceable:
             raise failure
         if failure is not None:
             self._fail(str(failure), self._rounds)
         if self._is_over or self._has_failed:
             self._rounds = furthest
+
+    def _count(self, rounds: int) -> None:
+        """Of so many that have run here, those count whose records the helpers have delivered."""
+        self._rounds = max(self._rounds, int(min(rounds, self._crew.collect(self._recorder))))
+
+    def _cut(self, rounds: int) -> None:
+        self._count(rounds)
+        frames, is_checkpoint = self._recorder.cut(self._rounds)
+        self._outbox.put(self, Piece(frames, self._reports("running", is_checkpoint)))
+
+    def _await_helpers(self, rounds: int, has_failed: bool) -> None:
+        """For their last records. One that is cut off may come back."""
+        began = cut_at = time.monotonic()
+        self._count(rounds)
+        while self._crew.is_awaited(is_patient=not (has_failed or self._is_in_a_hurry())):
+            self._seat.check()
+            time.sleep(_LOOK_S)
+            self._count(rounds)
+            if self.is_leaving and time.monotonic() > began + _LAST_RECORDS_S:
+                return
+            if time.monotonic() > cut_at + SEGMENT_S:
+                cut_at = time.monotonic()
+                self._cut(rounds)
 
     def _finish(self, end: End) -> None:
         """An island cannot end before it has passed over every order, even the last-minute ones."""
@@ -178,7 +209,7 @@ class Cell(Thread):
     def _fail(self, text: str, round: int) -> None:
         """The whole run, which would fail likewise on any other machine."""
         self._has_failed = True
-        self._recorder.fail(text := f"{self._label()}{text}", round)
+        self._recorder.fail(text := f"{self._host.label}{text}", round)
         self._host.desk.stop("interrupted", text, round)
 
     def _owned(self) -> dict[int, Duty]:
@@ -192,10 +223,11 @@ class Cell(Thread):
 
     def _is_to_yield(self) -> bool:
         """A cell ends as a whole, even if only one of its islands is to move."""
-        return self.is_leaving or any(
+        is_moved = any(
             duty.is_wanted or duty.helpers != self.duties[number].helpers
             for number, duty in self._owned().items()
         )
+        return self.is_leaving or is_moved or self._crew.is_broken_up()
 
     def _is_in_a_hurry(self) -> bool:
         """After Ctrl-C or a failure, the run's end waits for no worker that hangs."""
@@ -205,12 +237,12 @@ class Cell(Thread):
     def _check(self) -> None:
         self._seat.check()
         if self.is_leaving:
-            raise _Dismissed
+            raise Dismissed
 
     def _check_start(self) -> None:
         self._check()
         if self._is_to_yield() or not self._dispatcher.has_rounds():
-            raise _Dismissed
+            raise Dismissed
 
     def _until(self, is_done: Callable[[], bool], check: Callable[[], None] | None = None) -> None:
         while not is_done():
@@ -279,6 +311,3 @@ class Cell(Thread):
 
         (saving := Thread(target=save)).start()
         exits.callback(saving.join)
-
-    def _label(self) -> str:
-        return "" if self._seat.alone else f"host {self._seat.index} ({self._seat.name}): "

@@ -29,6 +29,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
 from gridsieve.records import raw
 from gridsieve.records.info import PublicKeys
+from gridsieve.records.observations import Turn
 from gridsieve.records.segment import PLANT
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system import cgroups
@@ -65,6 +66,11 @@ class Configs:
             number: keying.keys(warm_up, replace(part.scenario.islands[number], name=""))
             for number in here
         }
+
+    def turns(self, first: int) -> list[Turn]:
+        """Of the controllers that start after the cell's first round."""
+        delays = zip(self._part.own_nodes(), self.delays, strict=True)
+        return [Turn(first, first + delay, node) for node, delay in delays if delay]
 
     def public_keys(self) -> PublicKeys:
         """Of the cell's islands."""
@@ -203,7 +209,6 @@ class Configs:
         others = [host for host in layout.hosts if host != part.host]
         return MonitorConfig(
             host=part.host,
-            address=part.addresses[part.host],
             ends=[
                 LinkEndConfig(
                     link=self._link(number, route.plant.host, route.plant.worker),
@@ -215,9 +220,7 @@ class Configs:
                 if route.host == part.host
             ],
             peers={at: self._address(at, layout.monitors[at]) for at in others},
-            cell=layout.hosts,
-            backups=[],
-            heartbeat_key=part.key("heartbeats"),
+            heartbeat_key=part.key(f"{part.cell} heartbeats"),
             cores=self.cores,
             far_holds=far if part.waits and others else None,
             phases={plant.worker: plant.phase for plant in layout.plants_on(part.host)},
@@ -243,12 +246,12 @@ class Configs:
         return self._part.key(f"orders {one.island} {one.place}")
 
     def _address(self, host: int, worker: int) -> Address:
-        return Address(host, self._part.addresses[host], self._ports[host][worker], host)
+        return Address(host, self._part.addresses[host], self._ports[host][worker])
 
     def _link(self, number: int, host: int, worker: int) -> LinkConfig:
         return LinkConfig(
             number,
             self._address(host, worker),
-            self._part.key(f"plant link {number}"),
-            self._part.key(f"warm-up plant link {number}"),
+            self._part.key(f"{self._part.cell} plant link {number}"),
+            self._part.key(f"{self._part.cell} warm-up plant link {number}"),
         )

@@ -29,7 +29,7 @@ def lead(period_s: float, waits: bool) -> int:
     return max(LEAD_ROUNDS, math.ceil(LEAD_S / shortest_s))
 
 
-def _next_round(clock: SharedClock) -> int:
+def next_round(clock: SharedClock) -> int:
     """The first in which every worker obeys an order that is posted now."""
     return max(clock.first, math.ceil(clock.front() + PLANT_LEAD))
 
@@ -154,10 +154,10 @@ class Dispatcher:
                 self._log(entered, soonest)
 
     def _post(self, configs: Configs, group: ProcessGroup, entered: Entered) -> None:
-        amendments = self._amendments(entered, _next_round(group.clock))
+        amendments = self._amendments(entered, next_round(group.clock))
         group.post(configs.order(entered.number, amendments))
         self.forward(entered.number, amendments)
-        self._log(entered, _next_round(group.clock))
+        self._log(entered, next_round(group.clock))
 
     def _amendments(self, entered: Entered, soonest: int) -> list[Amendment]:
         amendments = []
@@ -198,7 +198,7 @@ class Dispatcher:
 
     def _move_end(self, clock: SharedClock) -> None:
         if stops := self._book.stops:
-            end = min(self._end(stop, _next_round(clock)) for stop in stops)
+            end = min(self._end(stop, next_round(clock)) for stop in stops)
             if end < clock.end:
                 clock.set_end(end)
             elif clock.end < self._least_end <= end:

@@ -29,16 +29,34 @@ class Host:
     is_interrupted: Callable[[], bool]
     rig: RigTimes = field(default_factory=RigTimes)
     started: Callable[[float], None] = lambda slowdown: None  # a cell's first round is to come
+    out_of_reach: set[str] = field(default_factory=set)  # writers that can be no helpers of its own
 
     @property
     def is_replaceable(self) -> bool:
         """Whether the run can go on without this machine."""
         return self.seat.resumes or not self.seat.alone
 
-    def part(self, islands: list[int]) -> Part:
-        """Of a cell that runs here alone."""
-        seat = self.seat
-        part = Part(self.scenario, seat.folder, islands, seat.run, seat.key, self.slowdown)
-        part.names, part.addresses = [seat.name], [seat.address]
-        part.first_port, part.wait_s = seat.first_port, seat.wait_s
-        return part
+    @property
+    def label(self) -> str:
+        """For the start of a message."""
+        return "" if self.seat.alone else f"host {self.seat.index} ({self.seat.name}): "
+
+    def part(self, epochs: dict[int, int], crew: dict[str, str]) -> Part:
+        """``epochs`` is by island. ``crew`` has each writer's address, with the owner's first."""
+        seat, islands = self.seat, sorted(epochs)
+        writers = [seat.ledger.writers[writer] for writer in crew]
+        return Part(
+            self.scenario,
+            seat.folder,
+            islands,
+            seat.run,
+            seat.key,
+            self.slowdown,
+            host=list(crew).index(seat.writer),
+            names=[writer.name for writer in writers],
+            addresses=list(crew.values()),
+            capacities=[writer.join.capacity for writer in writers],
+            first_port=seat.first_port,
+            wait_s=seat.wait_s,
+            cell=f"island {islands[0]} epoch {epochs[islands[0]]}",
+        )

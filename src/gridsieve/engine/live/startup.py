@@ -23,6 +23,10 @@ _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted c
 _ADVICE_ROUND = 200  # a policy may judge nothing at first
 
 
+class Dismissed(Exception):
+    """The cell is to go no further on this host."""
+
+
 def error_of(failed: Failed) -> SimulatorError:
     return MachineError(failed.text) if failed.of_the_machine else SimulatorError(failed.text)
 

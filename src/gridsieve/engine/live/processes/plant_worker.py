@@ -93,9 +93,7 @@ class PlantConfig(NamedTuple):
         def loop(plants: dict[int, Plant], is_warm_up: bool) -> PlantLoop:
             workers = iter(self.workers)
             terminals = [
-                Terminal(
-                    plant, index, next(workers), None if is_warm_up else tapes[number]
-                )
+                Terminal(plant, index, next(workers), None if is_warm_up else tapes[number])
                 for number, plant in plants.items()
                 for index in range(len(plant.setpoints))
             ]
