@@ -69,7 +69,7 @@ class Cell(Thread):
         host, epochs = self._host, {number: duty.epoch for number, duty in self.duties.items()}
         crew = muster(host, list(epochs), self.duties[min(epochs)].helpers)
         self._part = part = host.part(epochs, crew)
-        self._seat.fetch([number for number, duty in self.duties.items() if duty.base])
+        self._fetching = self._seat.fetch([at for at, duty in self.duties.items() if duty.base])
         restored = restoring.restore(part.folder, part.scenario, self.duties, self._payloads)
         first = self._rounds = restored.first
         self._start = self._start_record(first)
@@ -194,7 +194,8 @@ class Cell(Thread):
     def _finish(self, end: End) -> None:
         """An island cannot end before it has passed over every order, even the last-minute ones."""
         last = self._send(self._recorder.close(self._rounds, end), "running")
-        self._until(lambda: self._seat.confirmed > last)
+        self._until(lambda: self._seat.confirmed > last and self._fetching.is_done())
+        self._fetching.result()
         outcomes, reported = self._host.judge.outcomes(self._part.islands), None
         while owned := self._owned():
             self._check()

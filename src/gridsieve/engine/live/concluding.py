@@ -20,7 +20,7 @@ def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
     """Enter the verdict. Call this again if the store was silent, or another entry came first."""
 
     def judge_here(islands: list[int]) -> dict[int, bytes]:
-        seat.fetch(islands)
+        seat.fetch(islands, seat.silence_s).result()
         return judge.outcomes(islands)
 
     ledger = seat.ledger
