@@ -7,7 +7,7 @@ Nothing of a later round is in either, since that round may turn out to be void.
 from collections import defaultdict, deque
 
 from gridsieve.records import raw, store
-from gridsieve.records.observations import Snapshot, Stored
+from gridsieve.records.observations import Prolonged, Snapshot, Stored
 from gridsieve.records.segment import PLANT, Pages, Rows, Saved
 from gridsieve.scenario.model import Island
 from gridsieve.system.rounds import NEVER
@@ -20,6 +20,7 @@ class IslandState:
         self.number = number
         self.snapshot: bytes | None = None
         self.snapshot_round = NEVER
+        self.prolonged: dict[int, Prolonged] = {}  # by event, until each is over
         self._row_bytes = raw.plant_size(island)
         self._rows: dict[int, bytes] = {}  # the plant's, by round
         self._stores: dict[int, Pages] = defaultdict(dict)
@@ -33,6 +34,7 @@ class IslandState:
         for place, pages in saved.pages.items():
             self._write(place, pages)
         self._early |= saved.early
+        self.prolonged = {one.event: one for one in saved.prolonged}
         if saved.snapshot is not None:
             self.snapshot = saved.snapshot
         self.snapshot_round = saved.snapshot_round
@@ -62,26 +64,27 @@ class IslandState:
                 else:
                     self.snapshot = changes.snapshot = seen.data
                     self.snapshot_round = seen.round
-        changes.snapshot_round = self.snapshot_round
-        oldest = min(self.snapshot_round, max((at for at in self._rows if at < rounds), default=0))
-        self._rows = {round: row for round, row in self._rows.items() if round >= oldest}
+        self.prolonged = {at: one for at, one in self.prolonged.items() if one.until > rounds}
+        changes.snapshot_round, changes.prolonged = self.snapshot_round, [*self.prolonged.values()]
+        self._forget_rows(rounds)
         return changes
 
     def go_on_from(self, first: int) -> None:
         """The rows of this round and of later ones are void."""
         self._rows = {round: row for round, row in self._rows.items() if round < first}
-        self.advance(first)
+        self._forget_rows(first)
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
         pages = {place: dict(own) for place, own in self._stores.items()}
         rows = [Rows(self.number, PLANT, round, row) for round, row in sorted(self._rows.items())]
-        return Saved(
-            self.number, True, pages, dict(self._early), self.snapshot, self.snapshot_round, rows
-        )
+        whole = Saved(self.number, True, pages, dict(self._early), self.snapshot)
+        whole.snapshot_round, whole.prolonged = self.snapshot_round, [*self.prolonged.values()]
+        whole.rows = rows
+        return whole
 
     def plant_rows(self, rounds: int) -> list[Rows]:
-        """Those before that round. ``advance`` drops those that a restart does not need."""
+        """Those before that round that a restart needs."""
         counted = sorted(round for round in self._rows if round < rounds)
         return [Rows(self.number, PLANT, round, self._rows[round]) for round in counted]
 
@@ -94,6 +97,11 @@ class IslandState:
 
     def replace(self, place: int, image: bytes) -> None:
         self._stores[place] = pages_of(image)
+
+    def _forget_rows(self, rounds: int) -> None:
+        """A plant goes on from its snapshot's row, or from the last one that counts."""
+        oldest = min(self.snapshot_round, max((at for at in self._rows if at < rounds), default=0))
+        self._rows = {round: row for round, row in self._rows.items() if round >= oldest}
 
     def _store(self, place: int, seen: Stored, changes: Saved) -> None:
         held = self._stores[place]

@@ -47,6 +47,7 @@ class Boot(Struct, tag=0, array_like=True):
     first_setpoint: float  # committed before it was asked for, unless this is NaN
     found: Found  # before the ``disks``
     disks: list[tuple[str, int]]  # the arguments of each ``Drive.crash``
+    salt: bytes = b""  # of its ``Keys``
 
 
 class PlantBoot(Struct, tag=1, array_like=True):

@@ -159,8 +159,10 @@ class Configs:
         kit = self._kits[one.island][one.place]
         neighbors = [self._layout.controllers[one.island][other] for other in kit.neighbors]
         far = sum(1 << slot for slot, other in enumerate(neighbors) if other.host != one.host)
+        # A host that was fenced may run on, and send rounds that are void to these ports.
+        salt = b"" if self._part.alone else self._part.cell.encode()
         return ControllerConfig(
-            kit=kit._replace(far_slots=far),
+            kit=kit._replace(far_slots=far, keys=kit.keys.salted(salt)),
             run_id=self._part.run,
             warm_up_keys=self._warm_up_keys[one.island][one.place],
             order_key=self._order_key(one),

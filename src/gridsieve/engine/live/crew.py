@@ -119,7 +119,7 @@ class Crew:
         """Pass on its start and its end."""
         if self._starts_at is None or self._end != clock.end:
             self._end = clock.end
-            self._starts_at = clock.epoch + (clock.first - 1) * clock.period
+            self._starts_at = clock.epoch + float(clock.first - 1) * clock.period
             self._wake()
 
     def collect(self, recorder: Recorder) -> float:

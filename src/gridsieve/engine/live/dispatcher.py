@@ -65,6 +65,7 @@ class Dispatcher:
         self._taken = 0  # of the book's orders
         self._obeyed = dict.fromkeys(done, 0)
         self._posted: dict[int, int] = {}  # by event: the round from which the workers have it
+        self._late: set[tuple[int, int]] = set()  # the events and islands that it has prolonged
         self._least_end = 0  # that lets each event begin
         self._early: list[tuple[int, list[Amendment]]] = []  # for workers that are yet to start
 
@@ -75,10 +76,15 @@ class Dispatcher:
             ends = (self._end(stop, self._first) for stop in self._book.stops)
             return min(ends, default=self._rounds) > self._first
 
-    def brief(self, configs: Configs) -> list[Order]:
-        """The events so far. They may be many, so they are made ready before the clock is set."""
+    def brief(self, configs: Configs, since: int, prolonged: list[Prolonged]) -> list[Order]:
+        """The events so far. They may be many, so they are made ready before the clock is set.
+
+        No rounds count ``since`` that one. Earlier epochs have ``prolonged`` those events.
+        """
         with self._lock:
             early, self._early = [*self._early, *self._take(self._first)], []
+            if since < self._first or prolonged:
+                early += self._overdue(since, {(one.event, one.island): one for one in prolonged})
         for number, amendments in early:
             self.forward(number, amendments)
         return [configs.order(number, amendments) for number, amendments in early]
@@ -175,8 +181,35 @@ class Dispatcher:
         if event.until is None or not event.until <= soonest < self._rounds:
             return event
         until = min(soonest + event.until - event.at, self._rounds)
+        if event.do == "hijack":
+            orders = (one for one in self._book.agenda.events if one.do == "reinstate")
+            ends = (one.at for one in orders if one.at > event.at and {*one.nodes} & {*event.nodes})
+            until = min([until, *ends])
+        if until <= soonest:
+            return event
+        self._late.add((number, island))
         self._add(Prolonged(soonest, number, island, until))
         return replace(event, until=until)
+
+    def _overdue(
+        self, since: int, prolonged: dict[tuple[int, int], Prolonged]
+    ) -> Iterator[tuple[int, list[Amendment]]]:
+        """The events that fell into the rounds which do not count, or are still running late.
+
+        The workers have each as it was planned too, so this one needs a rank of its own.
+        """
+        for number, event in enumerate(self._book.agenda.events):
+            parts = event.by_island()
+            for island, name in self._names.items():
+                if name not in parts or (number, island) in self._late:
+                    continue
+                part, late = parts[name], prolonged.get((number, island))
+                if late is not None and late.until > self._first:
+                    part = replace(part, until=late.until)
+                elif (event.at if late is None else late.round) >= since:
+                    part = self._prolonged(part, number, island, self._first)
+                if part.until != event.until:
+                    yield number, [Amendment(number, -1 - number, part)]
 
     def _log(self, entered: Entered, soonest: int) -> None:
         at = entered.event.at

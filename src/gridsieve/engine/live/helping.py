@@ -150,7 +150,7 @@ class Share(Thread):
 
     def _log_order(self, number: int, amendments: list[Amendment], soonest: int) -> None:
         numbers = {self._part.scenario.islands[at].name: at for at in self._part.islands}
-        for event in (one.event for one in amendments if one.number == number):
+        for event in (one.event for one in amendments if one.rank == number):
             for island in event.by_island():
                 self._recorder.add(OrderPosted(max(event.at, soonest), number, numbers[island]))
 

@@ -6,7 +6,14 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.records import log
 from gridsieve.records.info import Pace
-from gridsieve.records.observations import CpuSpent, Judged, Observation, Snapshot, Stored
+from gridsieve.records.observations import (
+    CpuSpent,
+    Judged,
+    Observation,
+    Prolonged,
+    Snapshot,
+    Stored,
+)
 from gridsieve.records.rounding import plant_sizes
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import PLANT, Ending, Segment, SegmentKey, Start
@@ -50,6 +57,9 @@ class Recorder:
                     self._stored.append(item)
                 elif isinstance(item, Stored | Snapshot):
                     self._states[item.island].expect(item)
+                elif isinstance(item, Prolonged):
+                    self._states[item.island].prolonged[item.event] = item
+                    self._next.observations.append(item)
                 elif isinstance(item, Judged):
                     self._next.checkpoints.append((item.island, item.round, item.data))
                 elif isinstance(item, CpuSpent):

@@ -301,7 +301,9 @@ class NodePlayer(Player):
             self._commit_lost(boot.found)
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
-        kit = station.kit._replace(far_slots=boot.far_slots)
+        kit = station.kit._replace(
+            far_slots=boot.far_slots, keys=station.kit.keys.salted(boot.salt)
+        )
         self._writer = ReplayWriter(kit, station.drive, boot.first_setpoint, self._note_write)
         self._sample, self.unfated = None, []
         if self.trace:
