@@ -45,7 +45,7 @@ class Agenda:
         self.unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
 
     def take_up(self) -> None:
-        """A later epoch skips the steps before its first round, but for a kill or pause in force."""
+        """Skip the steps before the first round, but for a kill or pause in force."""
         self._read_orders()
         for worker, own in self._steps.items():
             past = [step for step in own if step.round < self._clock.first]
