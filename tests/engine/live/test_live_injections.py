@@ -1,11 +1,10 @@
 """Injected events do what the same events in a file would, however late they come."""
 
-import re
 from contextlib import suppress
 from random import Random
 
 import pytest
-from live_rigs import ENDLESS, hijack, scenario
+from live_rigs import ENDLESS, hijack, part_of, scenario
 
 import gridsieve
 from gridsieve import scenario as scenarios
@@ -13,7 +12,6 @@ from gridsieve.commission import keying
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.orders import Amendment
-from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
 
 pytestmark = pytest.mark.serial
@@ -121,9 +119,9 @@ def test_an_option_that_no_log_can_hold_is_refused(start, write):
 
 def inject_late(run, table):
     """Returns the round in which it was due."""
-    with pytest.raises(InputError, match=r"not confirmed\. It begins by round") as refusal:
-        operator.inject(run.out, table)
-    return int(re.search(r"due in round (\d+)", str(refusal.value))[1])
+    late = operator.inject(run.out, table)
+    assert late.begins > late.event.at and f"begins by round {late.begins}" in late.caveat()
+    return late.event.at
 
 
 def test_late_orders_are_recorded_when_they_were_obeyed(start, write, late):
@@ -163,7 +161,7 @@ def test_a_stop_comes_after_every_confirmed_event(start, write):
 def test_an_order_signs_only_its_own_reinstatement(tmp_path, monkeypatch):
     earlier = [{"at": at, "do": "reinstate", "nodes": [B]} for at in range(100, 200, 10)]
     model = scenarios.loads(scenario(500, *earlier, controllers=6))
-    configs, signed = Configs(Part(model, tmp_path), "run", [], None), []
+    configs, signed = Configs(part_of(model, tmp_path), [], None), []
     monkeypatch.setattr(keying, "sign_order", lambda *words: signed.append(words) or b"order")
     event = scenarios.read_event(f'{{do = "reinstate", nodes = ["{A}"]}}', model, 50)
     order = configs.order(len(earlier), [Amendment(len(earlier), 0, event)])

@@ -359,11 +359,11 @@ def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead
 
 
 def test_the_user_is_told_how_many_hosts_are_behind_and_which_held_them_up_most():
-    watch, laggards = LagWatch(0.01, 0), Laggards(list("abcd"), lambda host: [0, 1, 2], 0.01)
+    watch, laggards = LagWatch(0.01, 0), Laggards(list("abcd"), 0.01)
     for laggard in (None, 2, 1, 2):
         watch.blame(laggard)
     watch.marks(100, 3.0)
-    laggards.add(watch.behind(), 0.0)
+    laggards.add(watch.behind(), [0, 1, 2], 0.0)
     assert laggards.words(0.0) == "2.0 s behind, held back by host 2 (c) (3 hosts are behind)"
 
 

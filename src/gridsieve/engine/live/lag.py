@@ -3,6 +3,8 @@
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
 from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.gathering.paces import Blame
 from gridsieve.records.info import CLOSE_ROUNDS, MOST_BEHIND_ROUNDS, ON_TIME, Pace
@@ -76,16 +78,19 @@ class LagWatch:
 
 
 class Laggards:
-    """The hosts that hold cells far behind the wall clock, for the user. ``names`` is by host."""
+    """The cells that are far behind the wall clock, for the user. ``names`` is by host."""
 
     def __init__(self, names: list[str], period: float) -> None:
         self._names = names
         self._least_s = MOST_BEHIND_ROUNDS * period
         self._noted_s = self._least_s  # the lag from which the user is told again
-        self._latest: dict[int, tuple[float, Behind]] = {}  # by host, with when it came
+        self._latest: dict[int, tuple[float, Behind]] = {}  # by owner, with when it came
+        self._crews: dict[int, list[int]] = {}  # by each of their hosts
 
-    def add(self, behind: Behind, now: float) -> None:
-        self._latest[behind.host] = now, behind
+    def add(self, behind: Behind, crew: list[int], now: float) -> None:
+        """``crew`` has the cell's hosts by seat."""
+        self._latest[crew[0]] = now, replace(behind, host=crew[behind.host])
+        self._crews |= dict.fromkeys(crew, crew)
 
     def current(self, now: float) -> list[Behind]:
         """The furthest behind first."""
@@ -96,7 +101,7 @@ class Laggards:
     def words(self, now: float) -> str:
         if not (current := self.current(now)):
             return ""
-        worst, hosts = current[0], len(current)
+        worst, hosts = current[0], len({host for one in current for host in self._crews[one.host]})
         others = f" ({hosts} hosts are behind)" if hosts > 1 else ""
         return f"{worst.seconds:.1f} s behind, held back by {worst.cause(self._names)}{others}"
 

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from typing import Final
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live.bulletin import ObservedFaults, PlannedFaults
@@ -149,7 +148,7 @@ class News:
                         self._injected.add(one.order)
                         self._progress.injected(event)
                 case seen.Behind():
-                    self._laggards.add(replace(one, host=crew[one.host]), time.monotonic())
+                    self._laggards.add(one, crew, time.monotonic())
                 case seen.SlowCode(awaited=False):
                     self._note(f"round {one.round}: {one.words()}")
                 case seen.Killed():
