@@ -121,7 +121,7 @@ def test_an_event_that_the_store_may_have_is_not_confirmed_nor_denied(fleet):
     (host,) = fleet(1)
     host.run(1, 5000)
     host.before_order = fail
-    with pytest.raises(InputError, match="not confirmed.*may still happen, from round 5051"):
+    with pytest.raises(InputError, match=r"not confirmed.*may still happen, from round 5051"):
         host.desk.inject(TRIP)
 
 
