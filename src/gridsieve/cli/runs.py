@@ -140,9 +140,6 @@ def run(
     machines = hosts.parse(host_options)
     with deadline(timeout):  # a pipe waits for its reader
         fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
-    if watch and machines and machines.is_guest:
-        terminal.note("Only host 0 serves the page of --watch.")
-        watch = False
     page = _serve(out, engine, watch_port, host_options) if watch else None
     stop: BaseException | None = None
     bar = RunBar(scenario, engine, fed)
@@ -172,6 +169,8 @@ def run(
         stop = error
         terminal.complain(shell.diagnose(error)[0])
     if stop is None and machines is not None and machines.is_guest and not verdicts.stood_in:
+        if page is not None and verdicts.conclusion is not None:
+            page.end(verdicts.conclusion.verdict)
         words = f"Host {machines.here} has done its part. Host 0 or its stand-in gives the verdict."
         return Answer({"host_index": machines.here, "exit_code": 0}, words)
     answer = judged(out, workers, report, verdicts.on(out), early.shown)
