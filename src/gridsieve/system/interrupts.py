@@ -45,26 +45,22 @@ class Interrupts:
         """``has_notice`` comes from ``taking_notice``, which then has SIGTERM to itself."""
         self.has_notice = has_notice or bool
         self._numbers = [signal.SIGINT] if has_notice else [signal.SIGINT, signal.SIGTERM]
-        self._signalled_at: float | None = None
+        self.signalled_at: float | None = None
         self.is_repeated = False  # by the user, and not just by a parent that passes signals on
         self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
         self.headway = 0  # how often a wait has seen progress
         self._raising = False
 
     @property
-    def is_signalled(self) -> bool:
-        return self._signalled_at is not None
-
-    @property
     def interrupted(self) -> bool:
-        return self.is_signalled or self.has_notice()
+        return self.signalled_at is not None or self.has_notice()
 
     @contextmanager
     def listening(self) -> Iterator[None]:
         def interrupt(*_: object) -> None:
-            if self._signalled_at is None:
-                self._signalled_at = time.monotonic()
-            self.is_repeated = time.monotonic() > self._signalled_at + _ECHO_S
+            if self.signalled_at is None:
+                self.signalled_at = time.monotonic()
+            self.is_repeated = time.monotonic() > self.signalled_at + _ECHO_S
             if self._raising:
                 self._raising = False
                 raise KeyboardInterrupt
