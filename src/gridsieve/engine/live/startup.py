@@ -16,9 +16,10 @@ from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.errors import MachineError, SimulatorError
 from gridsieve.records.observations import Failed
 from gridsieve.system import cgroups
-from gridsieve.system.interrupts import Interrupts
 
 LEAD_S = 0.1  # from opening a gate until the first round
+_LOOK_S = 0.005
+_SUSPENDED_S = 1.0  # between two looks
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
 _ADVICE_ROUND = 200  # a policy may judge nothing at first
 
@@ -49,8 +50,7 @@ class Startup:
         self._part, self._first, self._exits, self._note = part, first, exits, note
         self._sockets = part.bind(exits)
         self.ports: list[int] = [own.getsockname()[1] for own in self._sockets]
-        self._waiting = Interrupts()  # that listens for no signal
-        self._waiting.checks += [check, self._check_workers]
+        self._check = check
         self._costs: Costs | None = None  # until its advice has been given
 
     def spawn(self, configs: Configs, orders: list[Order]) -> ProcessGroup:
@@ -119,14 +119,18 @@ class Startup:
         return (after_s - before_s) / max(last - first, 1.0)
 
     def _call_roll(self, stage: float) -> None:
+        """It lasts while any worker makes progress. A suspend does not count."""
         group, wait_s = self._group, self._part.wait_s
-
-        def progress() -> float:
-            return sum(group.pages.column(STAGE)) + sum(group.pages.column(DONE))
-
-        if not self._waiting.until(lambda: not group.missing(stage), wait_s, progress):
-            missing = group.missing(stage)
-            more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
-            names = ", ".join(missing[:20]) + more
-            error = SimulatorError if group.are_users(missing) else MachineError
-            raise error(f"roll call: no answer from {names} in {wait_s:.0f} s")
+        reached, waited_s, now = 0.0, 0.0, time.monotonic()
+        while missing := group.missing(stage):
+            self._check()
+            self._check_workers()
+            looked, now = now, time.monotonic()
+            before, reached = reached, sum(group.pages.column(STAGE) + group.pages.column(DONE))
+            waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
+            if waited_s > wait_s:
+                more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
+                names = ", ".join(missing[:20]) + more
+                error = SimulatorError if group.are_users(missing) else MachineError
+                raise error(f"roll call: no answer from {names} in {wait_s:.0f} s")
+            time.sleep(_LOOK_S)
