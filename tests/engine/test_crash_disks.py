@@ -128,17 +128,3 @@ def test_a_node_on_an_empty_disk_stores_only_the_orders_that_still_count(tmp_pat
     api.run(api.build(tables), tmp_path, engine="virtual", workers=1, report=False)
     stored = store.read(tmp_path / "state/i/0").notices
     assert [Record(signed).round for signed in stored] == [39, 39]
-
-
-@pytest.mark.parametrize("disk", ["keep", "old", "empty"])
-def test_a_drive_dates_each_write_later_than_the_last_whatever_it_has_lost(disk):
-    drive, dates = Drive.simulated(), []
-    drive.on_sync = dates.append
-    for rounds in [0, 5, 5, 9], [20, 20]:
-        opened = drive.mount()
-        for round in rounds:
-            opened.write(round, 1.0, [])
-            drive.sync(opened)
-            assert dates[-1] == store.date(*store.last_write(drive.file.read()))
-        drive.crash(disk, 1)
-    assert dates == sorted(set(dates)) and len(dates) == 6

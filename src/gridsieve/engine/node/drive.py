@@ -5,7 +5,6 @@ write that was synced, and a copy of the store after its first commit. They let 
 a SIGKILL, which loses nothing, into a power loss or a restore from an old backup.
 """
 
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -60,7 +59,6 @@ class Outlet:
 class Drive:
     def __init__(self, file: File, synced: File, early: File, label: int = 0) -> None:
         self.file = file
-        self.on_sync: Callable[[int], object] = int  # hears the date of each synced write
         self._label = label
         self._store, self._synced, self._early = Outlet(file), Outlet(synced), Outlet(early)
 
@@ -111,20 +109,12 @@ class Drive:
 
     def sync(self, opened: store.Store) -> None:
         """Sync the store, and remember that it was synced."""
-        self.begin_sync(opened)
-        self.end_sync(opened)
-
-    def begin_sync(self, opened: store.Store) -> None:
         opened.sync()
         self._mark(opened)
         if self._store.copy is not None:
             image = self._store.copy.read()
             self._early.write(0, image + bytes(-len(image) % store.PAGE))
             self._store.copy = None
-
-    def end_sync(self, opened: store.Store) -> None:
-        """Once any deferred calls have been made."""
-        self.on_sync(store.date(opened.round, opened.sequence))
 
     def crash(self, disk: str, seed: int) -> None:
         """Leave the store as a ``crash`` event's ``disk`` says. Its controller must be dead."""

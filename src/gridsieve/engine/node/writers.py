@@ -83,7 +83,6 @@ class Writer:
             return None
         if self._written:
             self._begin_sync()
-            self._drive.end_sync(self._store)
         return self._written
 
     def _is_made(self, setpoint: float, notices: list[bytes]) -> bool:
@@ -117,7 +116,7 @@ class Writer:
 
     def _begin_sync(self) -> None:
         try:
-            self._drive.begin_sync(self._store)
+            self._drive.sync(self._store)
         except OSError as error:
             raise self._failure(error) from None
 
@@ -227,8 +226,6 @@ class ThreadWriter(Writer):
             return None
         if self._delayed or 0.0 < deadline < self._ended_at:
             return None
-        if self._written:
-            self._drive.end_sync(self._store)
         return self._written
 
     def _start(self, round: int) -> None:

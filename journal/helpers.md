@@ -1,0 +1,36 @@
+# `--spread` on the ledger
+
+With `--spread`, a cell was a fixed group of hosts with one clock, and each had some of its plants. A host rejoined it in the wall clock's round, on its old ports. On the ledger an island's time stands still while it has no owner, so two owners' islands are in different rounds after any takeover.
+
+## A cell has one owner
+
+| option | outcome |
+|---|---|
+| One cell for a whole crew, as before | Its owners would have to agree on a first round, which islands from different takeovers do not have. |
+| **A cell is one owner's islands, with a share on each helper.** | Chosen. Heartbeats, mates and plant links stay as they were, with all plants on seat 0. A host runs a monitor for each owner in its crew, where it ran one. |
+
+## Nobody joins a cell that runs
+
+| when a helper is lost | outcome |
+|---|---|
+| Its controllers join the running cell on another host. | Every neighbor must learn a new port, the plant links must be made anew, and the judge needs a node's home by round. |
+| **Its controllers stay down until the ledger gives it up. The owner then releases the islands, and a new crew takes them.** | Chosen. The crash is as real as before, and the rest is the one takeover that exists anyway. The price is that the island's other controllers restart too, in no grid time. |
+
+That removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
+
+## The owner calls
+
+One request carries all that the helper lacks, and the answer all that the owner lacks. So a lost or repeated call needs no rule. A helper encodes its own frames, and the owner logs them as they are.
+
+A round counts once every helper that is in touch has delivered it, so a takeover finds all stores as of one round. After 3 s the owner goes on without a silent one, as its plants do. That helper's frames come late or never.
+The ledger cannot see a cut between just two hosts. So an owner gives a helper up by itself after twice `--wait`, counted only while the store answers. Else a cut of all hosts would cost every helper its records.
+
+## A fenced host may still be heard
+
+Ports are taken in a row, for firewalls, so an island's next epoch mostly binds the same ones. A fenced host that runs on would send them rounds that are void, signed with valid keys, and an honest node could be isolated for that.
+
+| option | outcome |
+|---|---|
+| Never bind a port twice. | A host that restarts has forgotten them, and the firewall's range would have no bound. |
+| Filter by the sender's address. | NAT changes it. |
+| **Salt each link's key with the cell's name.** | Chosen. Signatures stay as they are, so evidence outlasts an epoch. The tape has the salt. |
