@@ -250,11 +250,16 @@ def gather(
 
 def _seal(folder: Path, verdicts: Verdicts) -> None:
     """Give a live run that was cut short its verdict, and no long table."""
-    from gridsieve.engine.live.concluding import give_verdict
+    from gridsieve.gathering import absent
 
     info = saved_info(folder)
     if info and info.engine == "live" and not info.rounds_run and manifest.can_be_gathered(folder):
-        give_verdict(folder, None, {}, verdicts, terminal.note)
+        try:
+            verdicts.conclusion = absent.seal_cut_short(folder, verdicts.workers)
+            verdicts.sealed = True
+        except SimulatorError as error:
+            terminal.note(f"all logs have to be gathered first: {error}")
+            verdicts.islands = None
 
 
 def _failed(answer: Answer, error: str) -> Answer:

@@ -157,8 +157,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(f"the rounds ended before these injected events began: {_some(unbegun)}")
     for seen in run.voided:
         problems.append(
-            f"{seen.promise} was announced as broken on {seen.island} in round {seen.round}, by a "
-            f"host that had missed the stop. That round is not judged: {seen.words}"
+            f"{seen.promise} was announced as broken on {seen.island} in round {seen.round}. "
+            f"No log that counts has that round: {seen.words}"
         )
     if run.absent:
         problems.append(_ABSENT.format(_some(run.absent)))
@@ -198,6 +198,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
                 f"Host {at} missed the stop, and ran {host.ran_until} rounds. Those after the stop "
                 "are not judged, whatever was announced of them."
             )
+    notes += _few(hosts.takeovers(run))
     notes += [f"Just before it failed, {line}." for _, line in hosts.gone(run, last_moments=True)]
     if full := sorted({seen.node for seen in run.full_sockets}):
         notes.append(f"A full socket dropped datagrams for {_some(full)}. That excuses nothing.")
@@ -315,6 +316,8 @@ def _scenario(folder: Path, damage: list[Damage]) -> Scenario:
 def _to_settle(outcome: IslandOutcome, fleet: Fleet) -> IslandOutcome:
     """With copies of what ``_settle`` changes, so that the outcome can be merged again."""
     verdict = replace(outcome.verdict, promises=dict(outcome.verdict.promises))
+    rounds = fleet.run.rounds_run  # which the island's own judge need not have known
+    verdict.judged = verdict.judged | {p: n / rounds for p, n in outcome.judged_rounds.items()}
     findings = {promise: replace(finding) for promise, finding in outcome.findings.items()}
     problems = outcome.problems + dropped_lies(fleet.scenario, fleet.run, outcome.liars)
     return replace(outcome, verdict=verdict, findings=findings, problems=problems)

@@ -142,6 +142,10 @@ class Index(Mapping[SegmentKey, LogEntry]):
             raise KeyError(key)
         return self._entry(places[key.number])
 
+    @property
+    def has_legacy(self) -> bool:
+        return self.format == _FIRST_FORMAT
+
     def put(self, entry: LogEntry) -> None:
         (self.run, key, first, islands, *rest), path, offset, size = entry
         self.format = entry.head.format

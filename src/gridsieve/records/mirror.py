@@ -11,13 +11,14 @@ from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from itertools import count
 from pathlib import Path
 from threading import Lock
 from typing import NamedTuple, ParamSpec, TypeVar
 
 from msgspec import Struct, msgpack
 
-from gridsieve.errors import InputError, SimulatorError
+from gridsieve.errors import InputError, MachineError
 from gridsieve.ledger.entries import Segment, Tombstone, decode_entry, decode_segment, encode
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Store, Voter
@@ -55,7 +56,7 @@ class _Filed(NamedTuple):
 
 
 class Mirror(Store):
-    """The caller holds the folder's lock. A failure of this disk is a ``SimulatorError``."""
+    """The caller holds the folder's lock. A failure of this disk is a ``MachineError``."""
 
     def __init__(self, folder: Path, inner: Store | None) -> None:
         self._folder, self._inner = folder, inner
@@ -131,7 +132,7 @@ class Mirror(Store):
         try:
             return await asyncio.to_thread(locked)
         except OSError as error:
-            raise SimulatorError(f"{error.filename or self._folder}: {error.strerror}") from error
+            raise MachineError(f"{error.filename or self._folder}: {error.strerror}") from error
 
     def _create(self, name: Name, value: bytes) -> bytes:
         if (standing := self._get(name)) is not None:
@@ -239,23 +240,31 @@ def read_ledger(folder: Path) -> Ledger:
 
 def update_ledger(folder: Path, ledger: Ledger) -> None:
     with suppress(Damaged):
-        for number, value in enumerate(_values(folder)):
-            if number == len(ledger):
-                ledger.apply(decode_entry(number, value))
+        for value in _values(folder, len(ledger)):
+            ledger.learn(len(ledger), value)
+
+
+def adopt_ledger(folder: Path, other: Path, *, sync: bool) -> None:
+    """Take another folder's, which is longer."""
+    folders.replace(_ledger_file(folder), _ledger_file(other).read_bytes(), sync=sync)
 
 
 def _ledger_file(folder: Path) -> Path:
     return folder / FOLDER / LEDGER
 
 
-def _values(folder: Path) -> Iterator[bytes]:
-    path = _ledger_file(folder)
-    data, at = path.read_bytes() if path.is_file() else b"", 0
-    while at < len(data):
-        start = at + _LENGTH_BYTES
-        if (at := start + int.from_bytes(data[at:start])) == start:  # zeros, after a power loss
-            return
-        yield data[start:at]
+def _values(folder: Path, first: int = 0) -> Iterator[bytes]:
+    """A length of 0 is what a power loss may leave."""
+    if (path := _ledger_file(folder)).is_file():
+        with path.open("rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            for number in count():
+                if not (length := int.from_bytes(file.read(_LENGTH_BYTES))):
+                    return
+                if number < first:
+                    file.seek(length, os.SEEK_CUR)
+                else:
+                    yield file.read(min(length, size))
 
 
 def _intact(values: list[bytes]) -> list[bytes]:

@@ -315,6 +315,7 @@ class Thinned(Lasting, frozen=True):
     """An island's judge found nothing in these rounds or near them, and their rows may go."""
 
     island: int
+    saved_round: int = 0  # a segment that has its whole state reaches this round
 
 
 Observation = (

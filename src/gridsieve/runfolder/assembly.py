@@ -122,9 +122,10 @@ class IslandRows:
         ends = [rows.first_round + len(rows.data) // self._plant_size for rows in parcel.plant]
         return max([parcel.until, *ends])
 
-    def add(self, key: SegmentKey, parcel: Parcel, cut: int = NEVER) -> None:
-        """Nothing counts from round ``cut`` on. Rows of rounds that were taken are ignored."""
-        start, size = max(key.incarnation, self.taken, self._tabled.until), self._plant_size
+    def add(self, key: SegmentKey, parcel: Parcel, counted: range = range(NEVER)) -> None:
+        """Only these rounds count. Rows of rounds that were taken are ignored."""
+        start, cut = max(counted.start, self.taken, self._tabled.until), counted.stop
+        size = self._plant_size
         if (rows := parcel.rows) is not None and (cells := parcel.cells) is not None:
             if parcel.first < start or parcel.until > cut:
                 wanted = (cells[0] >= start) & (cells[0] < cut)
@@ -143,8 +144,8 @@ class IslandRows:
                 known = self._score_names
                 codes = [known.setdefault(name, len(known)) for name in parcel.score_names]
                 own["name"] = np.take(codes, own["name"])
-            counted = own.compress(own["round"] < cut) if parcel.until > cut else own
-            self._records[kind].append((key, counted))
+            kept = own.compress(own["round"] < cut) if parcel.until > cut else own
+            self._records[kind].append((key, kept))
 
     def take(self, stop: int, *, last: bool = False) -> Batches:
         """Each table's rows from the last ``stop`` to this one. Nothing of them is still to come.

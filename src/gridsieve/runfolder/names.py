@@ -28,7 +28,7 @@ RECORDS = (
 )
 LOGS = LOG_NAMES
 TABLED = "tabled"
-PART = "part.json"
+PART = "part.json"  # of an older release
 RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
 INJECTED = "injected.hex"  # of an older release

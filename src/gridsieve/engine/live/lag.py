@@ -6,9 +6,9 @@ from collections import Counter
 from msgspec.structs import replace
 
 from gridsieve.engine.live.processes.clock import CATCH_UP
-from gridsieve.gathering.paces import Blame
 from gridsieve.records.info import CLOSE_ROUNDS, MOST_BEHIND_ROUNDS, ON_TIME, Pace
 from gridsieve.records.observations import Behind, Overrun
+from gridsieve.records.paces import Blame
 
 _STALE_S = 3.0  # a host that is behind says so several times in a second
 

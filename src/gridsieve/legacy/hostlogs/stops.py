@@ -4,10 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from gridsieve.gathering.outlines import Outlines
-from gridsieve.judge.hosts import round_at
+from gridsieve.legacy.hostlogs.segment import Outlines, Segment
 from gridsieve.records.info import ON_TIME, Cell
-from gridsieve.records.segment import Segment, SegmentKey
+from gridsieve.records.segment import SegmentKey
 
 
 def together(cells: list[Cell]) -> list[list[int]]:
@@ -27,17 +26,17 @@ def reached(found: Outlines, ends: list[Segment], round_ms: float, due: int) -> 
     """
 
     def position(end: Segment) -> int:
-        life = end.key.host, end.key.incarnation
+        life = end.key.stream, end.key.epoch
         if (*life, 0, end.key.number + 1) not in found.spans:  # its pace may be in what is missing
             return due
-        own = (one for one in found.telling if (one.key.host, one.key.incarnation) == life)
+        own = (one for one in found.telling if (one.key.stream, one.key.epoch) == life)
         clock = Cell([], paces=[ON_TIME, *(pace for one in own for pace in one.paces)])
-        return min(due, math.ceil(round_at(clock, due * round_ms / 1000, round_ms)))
+        return min(due, math.ceil(clock.round_at(due * round_ms / 1000, round_ms)))
 
-    begun = [end for end in ends if not end.key.incarnation or end.key.incarnation < position(end)]
+    begun = [end for end in ends if not end.key.epoch or end.key.epoch < position(end)]
     confirmed = max((end.stop_end for end in begun), default=0)
     then = {end.key: position(end) for end in begun}
-    ran = (end for end in ends if end.rounds > end.key.incarnation)
+    ran = (end for end in ends if end.rounds > end.key.epoch)
     return max((min(end.rounds, max(then.get(end.key, 0), confirmed)) for end in ran), default=0)
 
 
@@ -56,8 +55,8 @@ def stop_of(
 
 def ran_past(round: int, ends: list[Segment]) -> dict[int, int]:
     """By host that did, how far it ran."""
-    past = (one for one in ends if one.rounds > max(round, one.key.incarnation))
-    return {one.key.host: one.rounds for one in sorted(past, key=lambda one: one.rounds)}
+    past = (one for one in ends if one.rounds > max(round, one.key.epoch))
+    return {one.key.stream: one.rounds for one in sorted(past, key=lambda one: one.rounds)}
 
 
 def _obeyed(ends: list[Segment], reach: Callable[[int], int]) -> Iterator[int]:
@@ -74,10 +73,10 @@ def _obeyed(ends: list[Segment], reach: Callable[[int], int]) -> Iterator[int]:
         one
         for one in ends
         if (one.stopped or one.end == "asked")
-        and not any(one.key < key < SegmentKey(one.key.host, one.rounds, 0) for key in starts)
+        and not any(one.key < key < SegmentKey(one.key.stream, one.rounds, 0) for key in starts)
     ]
     for round in {one.rounds for one in stopped}:
-        obeyed = {one.key.host for one in stopped if one.rounds <= round}
+        obeyed = {one.key.stream for one in stopped if one.rounds <= round}
         further = ran_past(round, ends)
         if 0 in obeyed or len(obeyed) > len(further.keys() - obeyed):
             ordered = max(one.stop_round for one in stopped if one.rounds <= round)

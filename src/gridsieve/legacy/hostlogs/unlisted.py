@@ -7,31 +7,29 @@ from gridsieve.control.trust.records import Record
 from gridsieve.control.wire.frame import Malformed
 from gridsieve.control.wire.seal import verify_signature
 from gridsieve.errors import InputError
-from gridsieve.gathering.course import Course
 from gridsieve.records import store
+from gridsieve.records.history import History
 from gridsieve.records.info import PublicKeys
 from gridsieve.records.observations import Rekeyed
 from gridsieve.scenario.model import Island
 
 
-def orders(course: Course, number: int, stores: Iterable[bytes]) -> list[tuple[int, str]]:
+def orders(history: History, number: int, stores: Iterable[bytes]) -> list[tuple[int, str]]:
     """The round and node of each that an island's controllers took, and that the scenario lacks.
 
     A store can have outlasted its host's log, and a log its store.
     """
-    part, lives = course.parts[number], course.history.incarnations.values()
-    (island,) = part.islands
+    island, track = history.scenario.islands[number], history.tracks[number]
     taken = {
         (seen.ordered, seen.subject)
-        for life in lives
-        if life.host in course.hosts(number)
+        for life in track.lives
         for seen in life.observations
         if isinstance(seen, Rekeyed) and seen.node.rpartition("/")[0] == island.name
     }
-    taken.update(_stored_orders(stores, island, course.history.keys))
-    events = (event for event in part.events if event.do == "reinstate")
+    taken.update(_stored_orders(stores, island, history.keys))
+    events = (event for event in history.scenario.events if event.do == "reinstate")
     listed = {(event.at, node) for event in events for node in event.nodes}
-    return sorted(order for order in taken - listed if order[0] < course.rounds(number))
+    return sorted(order for order in taken - listed if order[0] < track.rounds)
 
 
 def _stored_orders(

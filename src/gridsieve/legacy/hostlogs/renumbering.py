@@ -11,11 +11,10 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from gridsieve.records.agenda import Agenda
+from gridsieve.legacy.hostlogs.agenda import Agenda
+from gridsieve.legacy.hostlogs.segment import EventId, EventName, Segment
 from gridsieve.records.observations import ByKind, Observation, OrderPosted, OrdersRead, Postponed
-from gridsieve.records.orders import EventId, EventName
 from gridsieve.records.parcel import Parcel
-from gridsieve.records.segment import Segment
 from gridsieve.system.rounds import NEVER
 
 Liars = dict[tuple[int, str], int]  # by a start's number and a liar: the index, where it differs
@@ -53,7 +52,7 @@ def withdrawn(outlines: list[Segment]) -> set[EventId]:
     """The events that get no index. One stays if a worker that was behind still had it in time."""
     ids = {id for one in outlines for id in one.withdrawn}
     ends = {own.id: own.event.until or NEVER for one in outlines for own in one.injected}
-    for _, own in groupby(outlines if ids else [], lambda one: (one.key.host, one.key.incarnation)):
+    for _, own in groupby(outlines if ids else [], lambda one: (one.key.stream, one.key.epoch)):
         life = list(own)
         seen = ByKind(seen for one in life for seen in one.observations)
         posted = {one.order: one.round for one in seen[OrderPosted]}
