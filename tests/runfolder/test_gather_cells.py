@@ -10,10 +10,10 @@ from log_rigs import gathered, injected, node_rows, pair, plant_rows, rows, save
 from gridsieve import judge
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
-from gridsieve.system.spans import Spans
 from gridsieve.records.info import Cell, Gone, Pace
 from gridsieve.records.observations import Behind, Heard, Overrun
 from gridsieve.records.segment import Host, Segment, SegmentKey
+from gridsieve.system.spans import Spans
 
 SCENARIO = pair(rounds=3000)
 

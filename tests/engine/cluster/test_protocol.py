@@ -18,6 +18,7 @@ from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.messages import Abandon, List, Listing, Obey, Put, Stored, Welcome
 from gridsieve.engine.cluster.relay import Relay
 from gridsieve.engine.cluster.server import Server
+from gridsieve.engine.live.hostlog import HostLog
 from hypothesis import given
 from hypothesis import strategies as st
 from live_rigs import NAMES, scenario, wait_for
@@ -27,7 +28,6 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import Loop
 from gridsieve.engine.live.dispatcher import Dispatcher
-from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.orderbook import OrderBook
 from gridsieve.records import log
 from gridsieve.records.mark import Mark
