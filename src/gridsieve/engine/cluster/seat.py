@@ -34,6 +34,7 @@ from gridsieve.ledger.member import Duty, Member, Settings, read
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Name
 from gridsieve.ledger.transport import TIMEOUT_S, Call
+from gridsieve.records.log import run_id
 from gridsieve.records.mark import Mark
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER, OUTPUTS
@@ -148,7 +149,7 @@ class Seat:
     def mark(self) -> Mark:
         plug_ins, files = plugins.digests(self._scenario)
         return Mark(
-            run=self.run,
+            run=run_id(self.run).hex(),
             hosts=self.hosts.names,
             version=build(),
             law=LAW,

@@ -27,6 +27,7 @@ from gridsieve.engine.live.supervision import TICK_S, Supervision
 from gridsieve.errors import MachineError, SimulatorError, Superseded
 from gridsieve.ledger.log import Breach, Report
 from gridsieve.ledger.member import Duty
+from gridsieve.records import log
 from gridsieve.records.info import HostRecord, RunInfo
 from gridsieve.records.observations import Broken, LateStart, Note, Observation
 from gridsieve.records.orders import End
@@ -301,7 +302,12 @@ class Cell(Thread):
         start, folder = self._start, self._part.folder
         if start.first_round or self._seat.index:
             return
-        info = RunInfo(engine="live", run=self._seat.run, mark=start.mark, slowdown=start.slowdown)
+        info = RunInfo(
+            engine="live",
+            run=log.run_id(self._seat.run).hex(),
+            mark=start.mark,
+            slowdown=start.slowdown,
+        )
         info = replace(info, started_unix=start.started_unix, waited=start.waited)
         info.hosts = [HostRecord(**asdict(host)) for host in start.hosts]
 

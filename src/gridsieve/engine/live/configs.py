@@ -27,7 +27,7 @@ from gridsieve.engine.live.processes.worker import Address, Hold, LinkConfig
 from gridsieve.engine.live.shifts import CROWD, deal_cores, deal_shifts
 from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
-from gridsieve.records import raw
+from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
 from gridsieve.records.observations import Turn
 from gridsieve.records.segment import PLANT
@@ -163,7 +163,7 @@ class Configs:
         salt = b"" if self._part.alone else self._part.cell.encode()
         return ControllerConfig(
             kit=kit._replace(far_slots=far, keys=kit.keys.salted(salt)),
-            run_id=self._part.run,
+            run_id=log.run_id(self._part.run).hex(),
             warm_up_keys=self._warm_up_keys[one.island][one.place],
             order_key=self._order_key(one),
             island=one.island,
