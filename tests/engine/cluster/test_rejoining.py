@@ -8,7 +8,7 @@ from subprocess import TimeoutExpired
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, NAMES, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 from processes import alive
 
@@ -68,7 +68,6 @@ def test_a_rejoin_with_another_secret_or_plug_in_is_refused_by_name(part, write,
 
 
 @pytest.mark.parametrize("other", ["--hosts", "--out"])
-@LONG_OUTAGE
 def test_a_second_run_of_the_scenario_does_not_join_the_first(start, write, tmp_path, other):
     write(OPEN_ENDED)
     hosts = two_hosts()
@@ -268,7 +267,6 @@ def test_a_replacement_for_a_host_0_that_died_judging_gives_that_runs_verdict(
     assert first.manifest["run"] != run
 
 
-@LONG_OUTAGE
 def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
@@ -283,7 +281,6 @@ def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):
 
 @pytest.mark.parametrize("victim", [0, 1])
 @pytest.mark.parametrize("source", ["its folder", "the hosts"])
-@LONG_OUTAGE
 def test_a_host_rejoins_after_a_gather(part, start, write, victim, source):
     write(OPEN_ENDED)
     hosts = [part(index, 2, *SPREAD) for index in range(2)]
@@ -374,7 +371,6 @@ def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path,
 
 
 @pytest.mark.parametrize(("victim", "name"), [(1, "host-1/records/part.json"), (0, "run.json")])
-@LONG_OUTAGE
 def test_a_host_rejoins_although_a_file_that_names_its_run_is_damaged(part, write, victim, name):
     write(OPEN_ENDED)
     hosts = [part(index, 2, *SPREAD) for index in range(2)]
@@ -393,7 +389,6 @@ socket.gethostbyname = lambda name: json.loads(pathlib.Path("names.json").read_t
 
 
 @pytest.mark.parametrize("victim", [0, 1])
-@LONG_OUTAGE
 def test_a_replacement_may_have_another_address_than_its_name_had(start, write, tmp_path, victim):
     write(OPEN_ENDED)
     (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
@@ -438,7 +433,6 @@ Configs._monitor = lambda self: monitor(self)._replace(address="127.0.1.1")
     [("", False), (BEHIND_NAT, False), (BEHIND_NAT, True)],
     ids=["plain", "it does not know its address", "nor does any host any more"],
 )
-@LONG_OUTAGE
 def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
     start, write, tmp_path, more, forgotten
 ):
@@ -517,7 +511,6 @@ Client._connect = or_not
 """
 
 
-@LONG_OUTAGE
 def test_a_judged_host_0_waits_for_a_host_that_it_cannot_reach(part, start, write, tmp_path):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
@@ -533,7 +526,6 @@ def test_a_judged_host_0_waits_for_a_host_that_it_cannot_reach(part, start, writ
     run_on_and_stop(first, back, second)
 
 
-@LONG_OUTAGE
 def test_a_verdict_from_before_its_last_start_does_not_bar_host_0(part, start, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))

@@ -26,10 +26,14 @@ def start(tmp_path):
 
 
 @pytest.fixture
-def long_outage(monkeypatch):
-    """Where the test asks for status 0, 3 will do, if its only cause is what the outage took."""
-    causes = " was away for ", " was not simulated, because ", " was lost with every disk"
-    monkeypatch.setattr(Command, "excused", causes)
+def patched(tmp_path):
+    """Gives the environment in which every process of a command begins with this code."""
+
+    def patched(code):
+        (tmp_path / "sitecustomize.py").write_text(code)
+        return {"PYTHONPATH": str(tmp_path)}
+
+    return patched
 
 
 @pytest.fixture

@@ -20,14 +20,14 @@ from processes import alive, is_judge
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
+from gridsieve.records import log
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
+LONG_OUTAGE = pytest.mark.serial  # to go, with its last use
 MOST_AWAY_ROUNDS = 100  # 2 s of the grid's time
 LAST_SAMPLE_SERVES = 12  # rounds, at most, until a controller counts as without its plant
-# For a test whose host may be away for over 2 s: see journal/held-means-that-it-ran.md.
-LONG_OUTAGE = pytest.mark.usefixtures("long_outage")
 # For sitecustomize.py: no host answers another while the file "cut" exists.
 CUT_OFF = """
 import os
@@ -91,8 +91,6 @@ def during(clock: "Command", rounds: int, begin, end) -> set[int]:
 class Command:
     """One ``gridsieve run``, with its output in a file."""
 
-    excused: tuple[str, ...] = ()  # words of the reasons for status 3 that a test does not mind
-
     def __init__(
         self, folder: Path, out: str, *options, secret: str = SECRET, env=None, verb=None, **popen
     ):
@@ -105,12 +103,12 @@ class Command:
             "--no-report",
             *map(str, options),
         ]
-        with self._log.open("w") as log:
+        with self._log.open("w") as file:
             self.process = subprocess.Popen(
                 [sys.executable, "-m", "gridsieve", *words],
                 cwd=folder,
-                stdout=log,
-                stderr=log,
+                stdout=file,
+                stderr=file,
                 env=os.environ | {"GRIDSIEVE_SECRET": secret} | (env or {}),
                 start_new_session=True,
                 **popen,
@@ -144,26 +142,32 @@ class Command:
         self.reach(self.round() + rounds)
 
     def ends(self, *statuses: int) -> None:
-        status = self.process.wait(120)
-        if status == 3 and 0 in statuses and self.excused and self._has_only_excused_reasons():
-            return
-        assert status in statuses, self.text
-
-    def _has_only_excused_reasons(self) -> bool:
-        is_judged = (self.out / "summary.json").exists() and "error:" not in self.text
-        return is_judged and bool(self.summary["inconclusive"]) and not self.reasons
+        assert self.process.wait(120) in statuses, self.text
 
     @property
     def reasons(self) -> list[str]:
-        """For which it is inconclusive, but for those that are ``excused``."""
-        given = self.summary["inconclusive"]
-        return [one for one in given if not any(words in one for words in self.excused)]
+        """For which it is inconclusive."""
+        return self.summary["inconclusive"]
 
     def promise(self, name: str) -> str:
-        """What became of it. One that was put to the test counts as held beside excused reasons."""
-        found = self.summary["findings"][name]
-        is_excused = self.excused and self._has_only_excused_reasons() and found["margins"]
-        return "held" if is_excused else str(found["status"])
+        return self.summary["findings"][name]["status"]
+
+    def logged(self, island: int = 0) -> int:
+        """The rounds of an island that are confirmed, as far as this host has their records."""
+        frames = [entry.outline() for entry in log.index(self.folders).values()]
+        own = {one.key.id for one in frames if one.start and island in one.start.epochs}
+        counted = (one for one in frames if one.key.id in own and one.key.seat == 0)
+        return max((one.rounds for one in counted), default=0)
+
+    def logs(self, rounds: int, island: int = 0) -> None:
+        """Wait until it has so many."""
+        wait_for(lambda: self.logged(island) >= rounds or self.process.poll() is not None)
+        assert self.process.poll() is None, self.text
+
+    @property
+    def folders(self) -> list[Path]:
+        """Those in which it may keep its records."""
+        return [self.out, *self.out.glob("host-*")]
 
     def ends_contested(self) -> None:
         """With 3, for the one reason that the missing hosts may have given a verdict too."""

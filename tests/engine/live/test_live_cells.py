@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, hijack, scenario, wait_for
+from live_rigs import ENDLESS, hijack, scenario, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
@@ -106,7 +106,6 @@ def test_a_host_that_has_ended_serves_a_slow_one_and_takes_its_orders(part, writ
     assert [row["node"] for row in first.rows("events")] == ["isle-1/0"]
 
 
-@LONG_OUTAGE
 def test_a_host_that_was_behind_rejoins_as_far_behind(part, write):
     write(OPEN)
     first, second = (part(index, 2) for index in range(2))
@@ -145,7 +144,6 @@ def test_a_cell_of_several_hosts_waits_as_one(part, write, held):
     assert cell["waited"] and not cell["real_time"] and cell["held_back_by"].startswith("host 1")
 
 
-@LONG_OUTAGE
 def test_it_goes_on_without_a_frozen_host_which_dates_no_verdict_before_its_lie(part, write):
     write("open_ended = true\n" + scenario(ENDLESS, hijack(APART, "isle-0/0"), islands=2))
     first, second = hosts = [part(index, 2, "--spread") for index in range(2)]
@@ -169,7 +167,6 @@ def test_it_goes_on_without_a_frozen_host_which_dates_no_verdict_before_its_lie(
     assert restart["until"] < back and first.rounds_of("isle-0/2") >= set(range(back))
 
 
-@LONG_OUTAGE
 def test_host_0_on_an_empty_disk_runs_its_rounds_though_the_others_have_ended(part, write):
     write(scenario(3 * APART, islands=2))
     first, second = (part(index, 2) for index in range(2))
@@ -201,7 +198,6 @@ def test_a_host_that_rejoins_after_its_last_round_passes_a_stop_on(part, write, 
     assert first.manifest["island_rounds"]["isle-1"] < APART
 
 
-@LONG_OUTAGE
 def test_a_lagging_host_that_restarts_after_a_stop_runs_until_its_event_has_begun(part, write):
     write(OPEN)
     first, second = (part(index, 2) for index in range(2))

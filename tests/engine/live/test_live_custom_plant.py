@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
 
@@ -38,7 +38,6 @@ class SoftStart(Forgetful):
 
 
 @pytest.mark.parametrize("plant", ["Told", "Seldom", "Forgetful"])
-@LONG_OUTAGE
 def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, tmp_path, plant):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = f'plant = "mine.py:{plant}"\nplant_options.charge_ah.0 = 100.0\n'
@@ -68,7 +67,6 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
         assert charge in before.values() or charge < before[max(before)]
 
 
-@LONG_OUTAGE
 def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, write, tmp_path):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = 'plant = "mine.py:SoftStart"\n'

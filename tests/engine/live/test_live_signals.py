@@ -5,7 +5,7 @@ import signal
 from functools import partial
 
 import pytest
-from live_rigs import LONG_OUTAGE, NAMES, hijack, scenario, wait_for
+from live_rigs import NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
@@ -115,7 +115,6 @@ class Lingers(Attack):
 
 
 @pytest.mark.parametrize("do", ["pause", "crash"])
-@LONG_OUTAGE
 def test_a_late_signal_counts_from_after_the_round_that_its_node_has_skipped_to(
     start, write, tmp_path, do
 ):

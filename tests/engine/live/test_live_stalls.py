@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, hijack, scenario
+from live_rigs import ENDLESS, hijack, scenario
 
 from gridsieve.control.trust.records import Record
 from gridsieve.engine.live import operator
@@ -63,7 +63,6 @@ server.Server._answer = slowly
 """
 
 
-@LONG_OUTAGE
 def test_a_replacement_waits_for_a_slow_backup_and_resumes_its_plant(part, write, tmp_path):
     """Host 2 tells the time at once, but only host 1 has the log."""
     step = {"at": 40, "do": "load", "island": "isle-0", "scale": 1.3}
@@ -133,7 +132,6 @@ def test_host_0_that_died_while_judging_is_told_how_to_get_its_verdict(part, wri
     assert first.summary["rounds_run"] == 50
 
 
-@LONG_OUTAGE
 def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, write):
     write("open_ended = true\n" + scenario(ENDLESS))
     *lost, survivor = (part(index, 3, *SPREAD, "--wait", 20) for index in range(3))
@@ -202,7 +200,6 @@ orders.OrderReader.read = slowly(orders.OrderReader.read)
 """
 
 
-@LONG_OUTAGE
 def test_a_host_rejoins_only_once_it_has_read_the_injected_events(part, write, tmp_path):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     first, second = (part(index, 2, "--slowdown", 1) for index in range(2))
