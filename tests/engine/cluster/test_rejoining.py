@@ -8,6 +8,7 @@ from subprocess import TimeoutExpired
 
 import psutil
 import pytest
+from gridsieve.engine.cluster.saved import PartFile
 from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 from processes import alive
@@ -15,7 +16,6 @@ from processes import alive
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import commands
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import operator
 from gridsieve.records import log, store
 from gridsieve.runner import recording

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from queue import SimpleQueue
@@ -51,6 +52,7 @@ class Cell(Thread):
         self.duties = duties
         self.error: BaseException | None = None
         self.inbox: SimpleQueue[Observation] = SimpleQueue()  # for its log
+        self.spent_s = defaultdict[int, float](float)  # CPU time, by the process beside its own
         self.is_leaving = False  # with its host
         self._host, self._seat, self._outbox = host, host.seat, outbox
         self._numbers = {host.scenario.islands[number].name: number for number in duties}
