@@ -52,6 +52,7 @@ class Mishaps:
         self.firewall = self._flags["FIREWALL"] = folder / "FIREWALL"
         self.one_port = self._flags["ONE_PORT"] = folder / "ONE_PORT"
         self.within_a_host = self._flags["WITHIN_A_HOST"] = folder / "WITHIN_A_HOST"
+        self.full_disk = self._flags["FULL_DISK"] = folder / "FULL_DISK"
         self.no_address = self._flags["NO_ADDRESS"] = folder / "NO_ADDRESS"
 
     def env(self) -> dict:

@@ -8,6 +8,7 @@
  *   NO_ADDRESS no datagram can be sent at all
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
  *   BAD_DISK   a sync of a log fails
+ *   FULL_DISK  a sync of a controller's store fails
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -132,6 +133,10 @@ int fdatasync(int descriptor) {
     if (on("SLOW_DISK") && strstr(path, "/store")) usleep(1000 * sync_ms());
     if (on("BAD_DISK") && strstr(path, ".log")) {
         errno = EIO;
+        return -1;
+    }
+    if (on("FULL_DISK") && strstr(path, "/state/")) {
+        errno = ENOSPC;
         return -1;
     }
     return REAL(fdatasync)(descriptor);
