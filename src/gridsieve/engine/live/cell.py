@@ -157,6 +157,7 @@ class Cell(Thread):
                 self._cut(supervision.rounds)
             startup.advise(supervision.rounds)
         startup.advise(math.inf)
+        self._dispatcher.obey()  # a stop that the desk has only just read
         self._dispatcher.detach(supervision.rounds)
         if not self._is_over:
             supervision.cut_short()
