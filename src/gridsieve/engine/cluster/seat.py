@@ -29,7 +29,7 @@ from gridsieve.engine.cluster.parting import Parting
 from gridsieve.engine.cluster.stores import kind_of_store, open_store
 from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.ledger.entries import Order, Segment, Start, Verdict
-from gridsieve.ledger.log import Report, read_segment
+from gridsieve.ledger.log import Report, is_ended, read_segment
 from gridsieve.ledger.member import Duty, Member, Settings, read
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Name
@@ -334,7 +334,11 @@ class Seat:
         return job
 
     def length(self, writer: str, known: int = 0) -> int:
-        return self.loop.run(self.store.length(writer, known))
+        """How many segments its log has. A tombstone is none."""
+        length = self.loop.run(self.store.length(writer, known))
+        if length > known and self.loop.run(is_ended(self.store, writer, length)):
+            return length - 1
+        return length
 
     def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
         """It runs in a thread. What it raises is the caller's ``OSError``."""
