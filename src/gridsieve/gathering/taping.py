@@ -4,9 +4,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from gridsieve.gathering.course import Course
-from gridsieve.records import log
-from gridsieve.records.history import Life
-from gridsieve.records.segment import from_spans
+from gridsieve.records import log, store
+from gridsieve.records.saved import image_of
+from gridsieve.records.history import Life, Track
+from gridsieve.records.segment import SegmentKey, from_spans
 from gridsieve.runfolder import sizes, tapes
 from gridsieve.scenario import event_numbers, split
 from gridsieve.system.rounds import NEVER
@@ -25,13 +26,28 @@ def write(out: Path, course: Course, numbers: Sequence[int], entries: log.Index)
             for number, node, operations in log.tapes(entries[key].frame()):
                 if number in writers:
                     writers[number].add(node, place, operations)
-    parts, indexes, starts = split(planned), event_numbers(planned), [*map(_start, track.lives)]
+    parts, indexes = split(planned), event_numbers(planned)
     for number, writer in writers.items():
         events = dict(zip(indexes[number], parts[number].events, strict=True))
         plan = planned.rounds, planned.open_ended, events
+        starts = [_start(life, track, number, entries) for life in track.lives]
         writer.close(tapes.Head(*plan, starts, until, course.history.key_seed))
 
 
-def _start(life: Life) -> tapes.Start:
-    cut = life.successor or NEVER
-    return tapes.Start(life.first_round, life.rounds, life.end is not None, cut, [])
+def _start(life: Life, track: Track, number: int, entries: log.Index) -> tapes.Start:
+    start = tapes.Start(life.first_round, life.rounds, life.end is not None, life.successor or NEVER)
+    before = (one.rounds for one in track.lives if one.successor == life.first_round)
+    since, key = min(before, default=NEVER), SegmentKey(*life.id, 0)
+    if since < life.first_round and key in entries:
+        for saved in log.decode(entries[key].frame(), {number}).saved:
+            if saved.island == number:
+                found = {at: _notices(image_of(own), since) for at, own in saved.pages.items()}
+                start.notices = {place: own for place, own in found.items() if own}
+    return start
+
+
+def _notices(image: bytes, since: int) -> list[bytes]:
+    """Those that were written from this round on."""
+    pages = (one for one in store.records(image) if one.page >= store.SLOTS and not one.part)
+    beginnings = tuple(one.payload for one in pages if one.round >= since)
+    return [notice for notice in store.parse(image).notices if notice.startswith(beginnings)]

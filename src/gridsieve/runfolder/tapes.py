@@ -33,13 +33,13 @@ _MOST_BYTES = 1 << 28  # of one piece: no ring holds more between two segments
 
 
 class Start(Struct):
-    """One start of a host that ran a part of the island."""
+    """One host's part of one of the island's epochs."""
 
     first_round: int
     logged: int  # its log has every row before this round, and perhaps some later ones
     ended: bool  # else its host failed, and what it ran after that is lost
-    cut: int  # the first round of its next start
-    liars: list[tuple[int, str, int]]  # what it called a hijack, a liar, and the hijack's index
+    cut: int  # the first round of the next epoch
+    notices: dict[int, list[bytes]] = {}  # by place: those that it found from such lost rounds
 
 
 class Head(Struct):

@@ -50,7 +50,7 @@ class Seat:
         voter = Voter(str(index), writer, writer)
         self.ledger.apply(entries.Join(writer, voter, 100, index=index, name=f"h{index}"))
         self.progress, self.reached = Mock(), {}
-        self.desk = desk = Desk(fleet.model, self, self.progress, Verdicts(), HOUR_S, True)
+        self.desk = desk = Desk(fleet.model, self, self.progress, Verdicts(), 0.02, True)
         self.handlers = {following.TOPIC: desk._logs.answer, injector.TOPIC: desk._answer}
         self.news = News(fleet.model, self, desk._logs, self.progress, set(), desk._event, 0.01)
         fleet.exits.callback(self.news.close)
@@ -127,7 +127,7 @@ class Cell:
         self.go_to(round)
         configs = Mock(order=lambda number, amendments: Posted(number, {island: amendments}, {}))
         if self.dispatcher.has_rounds():
-            self.posted += self.dispatcher.brief(configs)
+            self.posted += self.dispatcher.brief(configs, first, [])
             self.dispatcher.attach(configs, Mock(clock=self.clock, post=self.posted.append))
 
     def go_to(self, round):

@@ -117,7 +117,7 @@ class PlantPlayer(Player):
             case tape.PlantBoot():
                 self._boot(item)
             case tape.Order():
-                self.plant.apply(int(item.rank), item.event)
+                self.plant.apply(item.rank, item.event)
             case tape.PlantRound():
                 self._step(start, item)
 
@@ -214,9 +214,9 @@ class NodePlayer(Player):
                 self._writer.polls = []
                 self._node.confirm(item.round, 0.0)
             case tape.Order():
-                self._obey(start, item)
+                self._obey(item)
             case tape.Boot():
-                self._boot(item)
+                self._boot(start, item)
 
     def _write_note(self, line: bytes) -> None:
         if first_round(line) < self._island.end:
@@ -279,7 +279,7 @@ class NodePlayer(Player):
                     self.trace.datagram("sent", slot, datagram)
             self.trace.add("command", setpoint=node.setpoint)
 
-    def _obey(self, start: Start, order: tape.Order) -> None:
+    def _obey(self, order: tape.Order) -> None:
         kit, event = self.station.kit, order.event
         (island,) = kit.scenario.islands
         subjects = map(island.nodes.index, event.nodes) if event.kind.target == "operator" else ()
@@ -287,18 +287,16 @@ class NodePlayer(Player):
             (event.at, keying.reinstatement(self._island.secret, island, at, event.at, kit.place))
             for at in subjects
         ]
-        known = (index for *key, index in start.liars if key == [order.number, kit.name])
-        number = self._island.renumbered(next(known, order.number))
-        self._node.apply(number, event, signed, int(order.rank))
+        self._node.apply(self._island.renumbered(order.number), event, signed, order.rank)
 
-    def _boot(self, boot: tape.Boot) -> None:
+    def _boot(self, start: Start, boot: tape.Boot) -> None:
         station = self.station
         if station.node is not None:
             self._island.check_programs([station])
             station.end_node()
             self._leave_disk(boot)
         if boot.found.round > self._last_round and boot.found.setpoint is not None:
-            self._commit_lost(boot.found)
+            self._commit_lost(boot.found, start.notices.get(self.place, []))
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
         kit = station.kit._replace(
@@ -337,10 +335,10 @@ class NodePlayer(Player):
         elif found.synced:
             self._writer.sync()
 
-    def _commit_lost(self, found: tape.Found) -> None:
-        """The last write of rounds that no tape has. Any isolation in it cannot be made again."""
+    def _commit_lost(self, found: tape.Found, notices: list[bytes]) -> None:
+        """What the live run wrote in rounds that no tape has. No code can make that again."""
         assert found.setpoint is not None
         opened = store.Store(self.station.drive.file)
         opened.sequence = found.count - 1
-        opened.write(found.round, found.setpoint, [], memory=found.memory)
+        opened.write(found.round, found.setpoint, notices, memory=found.memory)
         opened.sync()

@@ -176,6 +176,6 @@ class PlantConfig(NamedTuple):
             orders = [order for order in new if island in order.events]
             for order in orders:
                 for number, rank, event in order.events[island]:
-                    tapes[island].add(record(Order(number, str(rank), event)))
+                    tapes[island].add(record(Order(number, rank, event)))
                     plant.apply(rank, event)
             tell_read(observer, self.parts[island].islands[0].name, orders, round)
