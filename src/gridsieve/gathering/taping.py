@@ -5,8 +5,8 @@ from pathlib import Path
 
 from gridsieve.gathering.course import Course
 from gridsieve.records import log, store
-from gridsieve.records.saved import image_of
 from gridsieve.records.history import Life, Track
+from gridsieve.records.saved import image_of
 from gridsieve.records.segment import SegmentKey, from_spans
 from gridsieve.runfolder import sizes, tapes
 from gridsieve.scenario import event_numbers, split
@@ -35,7 +35,9 @@ def write(out: Path, course: Course, numbers: Sequence[int], entries: log.Index)
 
 
 def _start(life: Life, track: Track, number: int, entries: log.Index) -> tapes.Start:
-    start = tapes.Start(life.first_round, life.rounds, life.end is not None, life.successor or NEVER)
+    start = tapes.Start(
+        life.first_round, life.rounds, life.end is not None, life.successor or NEVER
+    )
     before = (one.rounds for one in track.lives if one.successor == life.first_round)
     since, key = min(before, default=NEVER), SegmentKey(*life.id, 0)
     if since < life.first_round and key in entries:

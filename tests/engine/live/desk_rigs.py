@@ -72,6 +72,9 @@ class Seat:
     def length(self, writer, known=0):
         return len(self.fleet.logs[writer])
 
+    def is_ended(self, writer, length):
+        return False
+
     @property
     def confirmed(self):
         return self.length(self.writer)

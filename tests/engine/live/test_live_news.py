@@ -83,6 +83,14 @@ def test_an_injected_event_is_told_once_and_in_the_round_in_which_it_ran(hosts):
     first.progress.injected.assert_called_once_with(TRIP)
 
 
+def test_a_segment_that_obeys_an_order_waits_until_the_ledger_here_has_that(hosts):
+    first, second, _ = hosts
+    second.log(1, 160, OrderPosted(150, 1, 1), orders=1)
+    assert first.told(Mishap) == []
+    enter(second, [1], Injected(TRIP))
+    assert [one.kind for one in first.told(Mishap)] == ["cut", "trip"]
+
+
 def test_host_0_tells_which_hosts_are_gone_and_which_are_back(hosts, monkeypatch):
     monkeypatch.setattr(news, "SILENT_S", 3600.0)
     first, second, _ = hosts

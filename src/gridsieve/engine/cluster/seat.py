@@ -340,6 +340,10 @@ class Seat:
             return length - 1
         return length
 
+    def is_ended(self, writer: str, length: int) -> bool:
+        """Whether the last of so many names is a tombstone."""
+        return self.loop.run(is_ended(self.store, writer, length))
+
     def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
         """It runs in a thread. What it raises is the caller's ``OSError``."""
         self.contacts.handlers[topic] = lambda body: asyncio.to_thread(handler, body)

@@ -21,6 +21,7 @@ from gridsieve.engine.live.glances import WINDOW_ROUNDS, Excursion, Glance, Glan
 from gridsieve.errors import SimulatorError
 from gridsieve.ledger.entries import Progress, Segment
 from gridsieve.ledger.state import Island, Ledger, Span, Writer
+from gridsieve.ledger.store import Damaged
 from gridsieve.records import log
 from gridsieve.records.observations import Isolated, Marked
 from gridsieve.records.payload import Payload
@@ -30,6 +31,7 @@ from gridsieve.records.segment import PLANT, Rows
 from gridsieve.scenario.model import Scenario
 
 TOPIC: Final = "glances"
+UNREADABLE: Final = (OSError, SimulatorError, Damaged)
 _AT_ONCE: Final = 64  # segments
 _READERS: Final = 16
 _PATIENCE_S: Final = 0.05  # a log that takes longer to read is left for the next poll
@@ -59,7 +61,7 @@ class Logs:
         return msgpack.encode(self._read(seat.ledger.writers[writer], look))
 
     def glances(self, writer: Writer, look: Look) -> list[Glance]:
-        """Raises ``OSError`` or ``SimulatorError`` if neither its host nor the store has them."""
+        """Raises one of ``UNREADABLE`` if neither its host nor the store has them."""
         if writer.live and writer.id != self._seat.writer:
             with suppress(OSError):
                 answer = self._seat.call(writer.id, TOPIC, msgpack.encode((writer.id, look)))
@@ -122,7 +124,10 @@ class Logs:
             return writer.end
         if writer.id == self._seat.writer:
             return self._seat.confirmed
-        return self._seat.length(writer.id, known)
+        seat = self._seat
+        length = seat.length(writer.id, known)
+        # The ledger here may have yet to hear of its fence.
+        return length - 1 if length > known and seat.is_ended(writer.id, length) else length
 
 
 def _room(rows: Rows, span: Span) -> int:
@@ -190,7 +195,7 @@ class Follower:
             reading, own.reading, own.has_failed = own.reading, None, False
             try:
                 own.waiting += reading.result()
-            except (OSError, SimulatorError):
+            except UNREADABLE:
                 own.has_failed = True
             if own.waiting:
                 own.grew_at = time.monotonic()
@@ -200,10 +205,14 @@ class Follower:
         return own is not None and own.taken < span.end and not own.has_failed
 
     def _is_due(self, glance: Glance, ledger: Ledger) -> bool:
+        """The ledger here must know of its epochs and orders, which may take a moment."""
+
         def is_next(progress: Progress, island: Island) -> bool:
             earlier = (span for span in island.spans if span.reached.epoch < progress.epoch)
             return island.epoch >= progress.epoch and not any(map(self._lacks, earlier))
 
+        if any(one.orders > len(ledger.islands[one.island].orders) for one in glance.progress):
+            return False
         return all(is_next(one, ledger.islands[one.island]) for one in self._new(glance))
 
     def _new(self, glance: Glance) -> Iterator[Progress]:

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 from msgspec import Struct, msgpack
 
 from gridsieve.engine.cluster.seat import Seat
-from gridsieve.engine.live.following import Logs
+from gridsieve.engine.live.following import UNREADABLE, Logs
 from gridsieve.engine.live.injection import Checker
 from gridsieve.engine.live.operator import Confirmed
 from gridsieve.engine.live.orderbook import OrderBook
@@ -182,7 +182,7 @@ class Injector:
         for island in islands - rounds.keys():
             try:
                 spans = self._logs.spans(island)
-            except (OSError, SimulatorError) as error:
+            except UNREADABLE as error:
                 raise InputError(f"the event will not happen: {error}") from None
             rounds[island] = spans[-1].rounds.stop if spans else 0
             if ledger.islands[island].owner not in (None, self._seat.writer):

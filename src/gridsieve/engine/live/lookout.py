@@ -3,10 +3,9 @@
 from contextlib import suppress
 
 from gridsieve.engine.cluster.seat import Seat
-from gridsieve.engine.live.following import Follower, Logs, host_names
+from gridsieve.engine.live.following import UNREADABLE, Follower, Logs, host_names
 from gridsieve.engine.live.glances import Outlook
 from gridsieve.engine.live.news import SILENT_S, broken
-from gridsieve.errors import SimulatorError
 from gridsieve.ledger.entries import Break, Order
 from gridsieve.records import orders
 from gridsieve.scenario.model import Scenario
@@ -41,6 +40,6 @@ class Lookout:
         outlook.silent = sorted({one.index for one in ledger.writers.values()} - heard)
         for number, since in drawn.items():
             if number in follower.progress and follower.progress[number].rounds > since:
-                with suppress(OSError, SimulatorError):
+                with suppress(*UNREADABLE):
                     outlook.rows += self._logs.plant_rows(number, since)
         return outlook
