@@ -121,7 +121,7 @@ class Desk:
         with self._lock:
             stopped = self.stopped
             if stopped is None or (failure and not stopped.failure):
-                round = 0 if failure or self._seat.alone else self._ahead()
+                round = 0 if failure or self._seat.alone else self._furthest() + self._lead
                 self._book.add_stop(stop := Stop(round, end, failure, failed_round))
                 self._unentered.append((secrets.token_hex(8), stop))
                 self._obey()
@@ -134,22 +134,20 @@ class Desk:
         return self._injector.inject(table)
 
     def order_stop(self) -> int:
-        """Returns the first round that the furthest of this host's cells will not run."""
-        stop = Stop(self._ahead(), "asked")
+        """Returns the first round that the furthest cell will not run: of this host's, if any."""
+        stop = Stop(self._furthest(asking=True) + self._lead, "asked")
         try:
             self._enter(secrets.token_hex(8), stop)
         except OSError as error:
             raise InputError(f"the stop is not confirmed, but may still happen: {error}") from None
-        self._injector.hurry()
-        with self._lock:
-            self._obey()
-            ends = [end for one in self._dispatchers if (end := one.last()) is not None]
-            return max(ends, default=min(stop.round, self._scenario.rounds))
+        standings, own = self._injector.hurry(), self._standing(Question())
+        ends = (one.end for one in (own or standings).values() if one.end is not None)
+        return max(ends, default=min(stop.round, self._scenario.rounds))
 
     def briefing(self) -> Briefing:
         code = archive.pack(self._copy, public=False) if self._copy else None
         scenario = replace(self._scenario, events=self._events())
-        return Briefing(scenario, code, self._ahead() - self._lead)
+        return Briefing(scenario, code, self._furthest(asking=True))
 
     def excerpt(self, node: str) -> dict[str, bytes]:
         """With the stores of its island as of the last round that counts, whoever runs it."""
@@ -179,14 +177,12 @@ class Desk:
             self._book.read(self._seat.ledger)
             return self._book.agenda.events[index]
 
-    def _ahead(self) -> int:
-        """The round for an order, by this host's cells, or by another's if it has none."""
-        with self._lock:
-            rounds = [one.round() for one in self._dispatchers]
-        if not rounds:
-            islands = self._seat.ledger.islands
-            rounds = [island.spans[-1].rounds.stop for island in islands if island.spans]
-        return max(rounds, default=0) + self._lead
+    def _furthest(self, asking: bool = False) -> int:
+        """The round of this host's cells. If it has none, it may be ``asking`` the others."""
+        standings = self._standing(Question())
+        if asking and not standings:
+            standings = self._injector.hurry()
+        return max((one.round for one in standings.values()), default=0)
 
     def _answer(self, request: bytes) -> bytes:
         question = msgpack.decode(request, type=Question)

@@ -72,10 +72,10 @@ class Injector:
             number = next(one.number for one in reversed(self._book.entered) if one.id == id)
         return self._confirm(id, number, event)
 
-    def hurry(self) -> None:
+    def hurry(self) -> dict[int, Standing]:
         """Have all owners read the ledger now."""
         ledger = self._seat.ledger
-        self._ask(range(len(ledger.islands)), Question(len(ledger.orders)))
+        return self._ask(range(len(ledger.islands)), Question(len(ledger.orders)))
 
     def _read(self) -> None:
         known = len(self._book.entered)
