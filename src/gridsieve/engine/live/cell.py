@@ -63,7 +63,7 @@ class Cell(Thread):
 
     def run(self) -> None:
         try:
-            with suppress(Dismissed), ExitStack() as exits:
+            with suppress(Dismissed), plugins.using(self._host.copy), ExitStack() as exits:
                 self._run(exits)
         except BaseException as error:
             self.error = error

@@ -10,6 +10,7 @@ from threading import Lock, Thread
 
 from msgspec import msgpack
 
+from gridsieve import plugins
 from gridsieve.engine.live import restoring
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.dispatcher import next_round
@@ -68,7 +69,7 @@ class Share(Thread):
 
     def run(self) -> None:
         try:
-            with suppress(Dismissed), ExitStack() as exits:
+            with suppress(Dismissed), plugins.using(self._host.copy), ExitStack() as exits:
                 self._run(exits)
         except BaseException as error:
             self.error = error

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from gridsieve import plugins
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live.desk import Desk
 from gridsieve.engine.live.judging import LocalJudge
@@ -28,6 +29,7 @@ class Host:
     judge: LocalJudge
     is_interrupted: Callable[[], bool]
     rig: RigTimes = field(default_factory=RigTimes)
+    copy: plugins.Copy | None = field(default_factory=plugins.current)  # each thread must use it
     started: Callable[[float], None] = lambda slowdown: None  # a cell's first round is to come
     out_of_reach: set[str] = field(default_factory=set)  # writers that can be no helpers of its own
 
