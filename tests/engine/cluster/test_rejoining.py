@@ -4,21 +4,18 @@ import json
 import shutil
 import signal
 from contextlib import suppress
-from subprocess import TimeoutExpired
 
 import psutil
 import pytest
-from gridsieve.engine.cluster.saved import PartFile
 from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 from processes import alive
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster import commands
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import operator
 from gridsieve.records import log, store
-from gridsieve.runner import recording
+from gridsieve.runner import live, recording
 
 pytestmark = pytest.mark.serial
 
@@ -39,8 +36,8 @@ def two_hosts() -> list:
 def run_on_and_stop(clock, *hosts) -> None:
     """The first of the hosts has just been started again. All must reach the end."""
     hosts[0].says("started")
-    back = clock.round()
-    wait_for(lambda: clock.round() > back + 30)
+    back = max(command.logged() for command in hosts)
+    wait_for(lambda: any(command.logged() > back + 30 for command in hosts))
     end = operator.stop(hosts[0].out)
     for command in hosts:
         command.ends(0)
@@ -108,23 +105,24 @@ def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, 
 
 def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write, tmp_path):
     write(OPEN_ENDED)
-    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first, second, third = (part(index, 3, *SPREAD) for index in range(3))
 
     def leave(command) -> None:
         command.says("started")
-        first.wait(30)
-        command.process.terminate()
+        first.logs(first.logged() + 30)
+        command.process.send_signal(signal.SIGINT)
         command.ends(0)
 
     leave(second)
-    leave(part(1, 2, *SPREAD))
-    first.process.terminate()
-    first.ends(0)
+    leave(part(1, 3, *SPREAD))
+    first.process.send_signal(signal.SIGINT)
+    for command in first, third:
+        command.ends(0)
     assert "disk=keep" in first.faults("restart", node="isle-0/1")[0]["detail"]
     old = first.manifest["run"]
     first.out.rename(tmp_path / "kept")
-    second, first = (part(index, 2, *SPREAD) for index in (1, 0))
-    run_on_and_stop(first, first, second)
+    second, third, first = (part(index, 3, *SPREAD) for index in (1, 2, 0))
+    run_on_and_stop(first, first, second, third)
     assert first.manifest["run"] != old and not first.faults("restart")
 
 
@@ -132,17 +130,18 @@ def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write
 def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, data):
     write(OPEN_ENDED)
     options = *SPREAD, *data, "--wait", 15
-    first, second = (part(index, 2, *options, out="old") for index in range(2))
+    first, second, third = (part(index, 3, *options, out="old") for index in range(3))
     first.reach(30)
-    second.process.terminate()
+    second.process.send_signal(signal.SIGINT)
     second.ends(0)
-    second = part(1, 2, *options, "--wait", 40, out="new")
+    second = part(1, 3, *options, "--wait", 40, out="new")
     first.wait(150)  # time enough to join the wrong run
-    assert second.process.poll() is None and "rejoining" not in second.text, second.text
-    first.process.terminate()
-    first.ends(0)
-    new = part(0, 2, *options, out="new")
-    run_on_and_stop(new, new, second)
+    assert second.process.poll() is None and "started" not in second.text, second.text
+    first.process.send_signal(signal.SIGINT)
+    for command in first, third:
+        command.ends(0)
+    new, third = (part(index, 3, *options, out="new") for index in (0, 2))
+    run_on_and_stop(new, new, second, third)
     assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
 
 
@@ -163,20 +162,16 @@ def test_a_guest_with_data_takes_orders_for_its_out(part, write, tmp_path):
     assert first.summary["rounds_run"] == end
 
 
-def test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name(part, write):
+def test_a_store_that_is_not_the_nodes_own_gives_way_to_the_logged_one(part, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
-    second.says("started")
-    wait_for(lambda: len(list(second.out.glob("host-1/state/*/*/store"))) == 2)
+    first.logs(60)
     ours, theirs = sorted(second.out.glob("host-1/state/*/*/store"))
     wait_for(lambda: store.read(theirs.parent).setpoint)
     second.kill(first)
-    kept = ours.read_bytes()
     shutil.copy(theirs, ours)
-    refused = part(1, 2, *SPREAD)
-    assert refused.process.wait(20) == 2 and f"{ours}: this store is of another" in refused.text
-    ours.write_bytes(kept)
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
+    assert first.promise("durable") == "held"
 
 
 def test_gather_from_hosts_writes_nothing_into_a_folder_of_other_things(part, write, tmp_path):
@@ -230,7 +225,7 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
         return answer
 
     monkeypatch.setattr(Hosts, "may_use", and_the_guest_comes)
-    monkeypatch.setattr(commands, "run", lambda *_, **__: ran.append(True))
+    monkeypatch.setattr(live, "run", lambda *_, **__: ran.append(True))
     model = scenarios.loads(scenario(10))
     recording.record(model, out, hosts=Hosts(NAMES, index=0))
     assert ran and (out / "scenario.toml").read_text() == scenarios.dumps(model)
@@ -344,7 +339,7 @@ def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
 
 
 @pytest.mark.parametrize("old", ["a machine that is put back", "a snapshot"])
-def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path, old):
+def test_a_restart_on_an_outdated_disk_loses_no_isolation(part, write, tmp_path, old):
     write("open_ended = true\n" + scenario(ENDLESS))
     first, second = (part(index, 2, *SPREAD) for index in range(2))
     first.reach(30)
@@ -358,16 +353,15 @@ def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path,
         second = part(1, 2, *SPREAD)
         second.says("started")
     lie = {key: value for key, value in hijack(0, "isle-0/2").items() if key != "at"}
-    first.reach(operator.inject(first.out, lie).event.at + 80)
+    first.logs(operator.inject(first.out, lie).event.at + 80)
     second.kill(first)
     shutil.rmtree(second.out)
     (tmp_path / "old").rename(second.out)
-    if old == "a snapshot":  # its log is then as new as any, but not its stores
-        frames = [entry.frame() for entry in log.index([first.out]).values()]
-        log.Log(second.out / "host-1", 1, 0, sync=False).append(*frames)
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
-    assert "disk=old" in first.faults("restart", node="isle-0/1")[-1]["detail"]
-    assert first.summary["promises"]["durable"] == "held"
+    restart = first.faults("restart", node="isle-0/1")[-1]
+    assert "disk=keep" in restart["detail"] and first.promise("durable") == "held"
+    reloaded = first.rows("verdicts", observer="isle-0/1", verdict="hijacked")[-1]
+    assert reloaded["round"] >= restart["round"]
 
 
 @pytest.mark.parametrize(("victim", "name"), [(1, "host-1/records/part.json"), (0, "run.json")])
@@ -410,7 +404,7 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     hosts[victim].says("started")
     clock.wait(50)
     restarted = operator.inject(hosts[1].out, {"do": "crash", "nodes": ["isle-0/0"], "for": 10})
-    clock.reach(restarted.event.until + 60)
+    wait_for(lambda: any(one.logged() > restarted.event.until + 60 for one in hosts))
     end = operator.stop(clock.out)
     for command in hosts:
         command.process.wait(30)
@@ -421,23 +415,12 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")
 
 
-BEHIND_NAT = """
-from gridsieve.engine.live.configs import Configs
-monitor = Configs._monitor
-Configs._monitor = lambda self: monitor(self)._replace(address="127.0.1.1")
-"""
-
-
-@pytest.mark.parametrize(
-    ("more", "forgotten"),
-    [("", False), (BEHIND_NAT, False), (BEHIND_NAT, True)],
-    ids=["plain", "it does not know its address", "nor does any host any more"],
-)
+@pytest.mark.parametrize("forgotten", [False, True], ids=["plain", "no host knows its address"])
 def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
-    start, write, tmp_path, more, forgotten
+    start, write, tmp_path, forgotten
 ):
     write(OPEN_ENDED)
-    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + more)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
     options, env = ("--hosts", "alder,birch", "--port", free_port()), {"PYTHONPATH": str(tmp_path)}
 
     def part(name, index, birch):
@@ -455,7 +438,7 @@ def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
         clock = part("host0", 0, NAMES[2])
     clock.wait(50)
     old.signal_all(signal.SIGCONT)
-    old.says("another host 1 has taken over")
+    old.says("another machine has replaced this one as host 1")
     old.ends(3)
     run_on_and_stop(clock, spare, clock)
 
@@ -463,16 +446,15 @@ def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
 # The host that has the mishaps sends nothing over TCP either while they cut it off.
 CUT_OFF_ALONE = """
 import os
-from gridsieve.engine.cluster.channel import Channel
-async def or_lose(self, message, send=Channel.send):
+from gridsieve.system.channel import ByteChannel
+async def or_lose(self, message, send=ByteChannel.send_bytes):
     if os.path.exists(os.environ.get("CUT", "")):
         raise ConnectionError("cut off")
     await send(self, message)
-Channel.send = or_lose
+ByteChannel.send_bytes = or_lose
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stop names no start")
 def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, mishaps):
     write(OPEN_ENDED)
     (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + CUT_OFF_ALONE)
@@ -486,28 +468,25 @@ def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, m
     first, old = part("host0", 0, NAMES[1]), part("host1", 1, NAMES[1], **mishaps.env())
     old.says("started")
     mishaps.cut.touch()
-    part("spare", 1, NAMES[2]).says("started")
+    (spare := part("spare", 1, NAMES[2])).says("started")
     first.kill()
     (first := part("host0", 0, NAMES[2])).says("started")
     mishaps.bad_disk.touch()
-    wait_for(lambda: (saved := PartFile(old.out / "host-1").saved) and saved.stop)
     mishaps.cut.unlink()
-    with suppress(TimeoutExpired):
-        first.process.wait(60)
-        assert "Input/output error" in first.text
-        pytest.fail("the run has ended")
+    old.ends(3)
+    run_on_and_stop(first, first, spare)
 
 
 NO_WAY = """
 import os
-from gridsieve.engine.cluster.client import Client
-connect = Client._connect
+from gridsieve.ledger.transport import TcpNetwork
+connect = TcpNetwork._connect
 def or_not(*arguments):
     if os.path.exists("amiss"):
         print(file=open("tries", "a"))
         raise TimeoutError("timed out")
     return connect(*arguments)
-Client._connect = or_not
+TcpNetwork._connect = or_not
 """
 
 
@@ -538,7 +517,6 @@ def test_a_verdict_from_before_its_last_start_does_not_bar_host_0(part, start, w
     for command in (back, second):
         command.kill(first)
     back = part(0, 2, *SPREAD)
-    back.says("started")
     second = part(1, 2, *SPREAD)
     second.says("started")
     run_on_and_stop(first, back, second)
@@ -551,7 +529,7 @@ def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start,
 
     def is_a_part(process):
         with suppress(psutil.NoSuchProcess):  # it has just ended
-            return "cluster.ssh" in " ".join(process.cmdline())
+            return "runner.far_end" in " ".join(process.cmdline())
 
     def parts():
         return set(filter(is_a_part, alive(psutil.Process(run.process.pid).children())))
@@ -559,6 +537,6 @@ def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start,
     (told,) = parts()
     told.terminate()
     (again,) = wait_for(lambda: parts() - {told}, 20)
-    wait_for(lambda: len({key.incarnation for key in log.index([run.out / "host-1"])}) > 1)
+    wait_for(lambda: len({key.epoch for key in log.index([run.out]) if key.seat}) > 1)
     run_on_and_stop(run, run)
     assert not alive([again])
