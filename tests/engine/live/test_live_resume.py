@@ -113,7 +113,8 @@ def test_a_stop_that_was_confirmed_outlasts_a_kill(tmp_path):
 
 KILLED_AT = """
 import os, pathlib, signal
-from gridsieve.engine.live import launcher, recorder, startup
+from gridsieve.engine.live import concluding, judging, recorder, startup
+from gridsieve.runner import live
 def die(*_, **__):
     os.killpg(0, signal.SIGKILL)
 if pathlib.Path("kill").exists():
@@ -122,7 +123,14 @@ if pathlib.Path("kill").exists():
 
 
 @pytest.mark.parametrize(
-    "place", ["startup.Startup._agree", "recorder.Recorder.close", "launcher.gather"]
+    "place",
+    [
+        "startup.Startup.set_clock",
+        "recorder.Recorder.close",
+        "judging.LocalJudge.outcomes",
+        "concluding.conclude",
+        "live.gather",
+    ],
 )
 def test_a_run_that_is_killed_at_either_end_still_gets_its_verdict(tmp_path, place):
     (tmp_path / "scenario.toml").write_text(scenario(260, hijack(20, "isle-0/1")))
@@ -157,7 +165,7 @@ def test_another_command_is_refused_and_changes_nothing(tmp_path, shell):
         refused("another scenario", "--seed", 99)
         refused("another --slowdown", "--slowdown", 2)
         (tmp_path / "mine.py").write_text(POLICY + "    limit = 2\n")
-        refused("another version of mine.py")
+        refused("another version of the plug-in mine.py")
         (tmp_path / "mine.py").write_text(POLICY)
         if not has_ended:
             secret = (tmp_path / "out/records/secret").rename(tmp_path / "secret")

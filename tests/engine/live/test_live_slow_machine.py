@@ -132,9 +132,7 @@ def test_all_hosts_wait_for_one_whose_processes_keep_answering(part, write, patc
         host.ends(0)
 
 
-def test_one_that_answers_and_gets_no_further_leaves_its_islands_to_the_others(
-    part, write, patched
-):
+def test_one_that_gets_no_further_leaves_its_islands_to_the_others(part, write, patched):
     write(scenario(20, islands=3))
     stuck = part(2, 3, "--wait", 5, env=patched(SLOW_BIRTH.format(600)))
     first, second = (part(at, 3, "--wait", 600) for at in range(2))

@@ -231,7 +231,7 @@ class Dispatcher:
 
     def _move_end(self, clock: SharedClock) -> None:
         if stops := self._book.stops:
-            end = min(self._end(stop, next_round(clock)) for stop in stops)
+            end = min(self._end(stop, self.round()) for stop in stops)
             if end < clock.end:
                 clock.set_end(end)
             elif clock.end < self._least_end <= end:

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.lag import LagWatch
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes.clock import PLANT_LEAD
 from gridsieve.engine.live.processes.status import PID
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder
 from gridsieve.engine.live.startup import error_of
@@ -76,9 +75,9 @@ class Supervision:
         self._cut_due = time.monotonic()
 
     def cut_short(self) -> None:
-        """All islands end after the last round that any plant has begun."""
+        """All islands end after the last round that any controller has begun."""
         clock = self._group.clock
-        clock.set_end(min(clock.end, max(math.ceil(clock.front() + PLANT_LEAD), clock.first)))
+        clock.set_end(min(clock.end, max(math.ceil(clock.front()), clock.first)))
 
     def run_out(self) -> None:
         """Wait for the last rounds, but not for a worker that hangs, nor for the log."""
