@@ -65,7 +65,7 @@ def for_gather(values: dict[str, Any]) -> list[object]:
 
 def store_of(values: dict[str, Any]) -> str | None:
     """A folder is made absolute, since other hosts may work elsewhere."""
-    place: str | None = values["store"]
+    place: str | None = values.get("store")
     if place == "":
         raise InputError("--store: give a folder, or s3://BUCKET/PREFIX")
     return place if place is None or "://" in place else str(Path(place).expanduser().absolute())

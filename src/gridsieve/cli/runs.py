@@ -209,10 +209,12 @@ def gather(
     """Finish the folder of a run that was cut short, and judge it.
 
     Each PART is a copy of another host's folder, whose records are added. With one, DIR may be new.
-    With --hosts, the records come from the machines of the run.
+    With --hosts or --store, the records come from the run's machines or from its store.
     """
+    from gridsieve.engine.cluster.hosts import Hosts
     from gridsieve.gathering import gather
     from gridsieve.judge import outside
+    from gridsieve.runner import fetching
 
     has_its_own = (folder / outside.FILE_NAME).exists()  # which may have been corrected
     told = [] if has_its_own else [fault for part in parts for fault in outside.stored(part)]
@@ -220,17 +222,19 @@ def gather(
     verdicts = Verdicts(
         workers, tell=early.tell, islands=None if tables and not islands else [*islands]
     )
-    if machines := hosts.parse(host_options):
-        from gridsieve.engine.cluster import commands
-
-        for trouble in commands.collect(folder, machines, verdicts, parts):
-            terminal.note(trouble)
-        parts += (commands.part_of(folder, machines),) if machines.is_guest else ()
+    machines = hosts.parse(host_options)
+    if machines is None and (store := hosts.store_of(host_options)):
+        machines = Hosts(store=store)
+    if machines is not None:
+        holding = partial(_holding, folder, parts, waits=True)
+        parts += (*fetching.from_afar(folder, machines, verdicts, terminal.note, holding),)
     with ExitStack() as lock:
         lock.enter_context(_holding(folder, parts, waits=machines is not None))
         try:
-            if not (machines or parts or verdicts.islands is None):
-                _seal(folder, verdicts)
+            if machines is None:
+                fetching.from_parts(folder, parts, terminal.note)
+            if verdicts.islands is not None and not verdicts.sealed:
+                _seal(folder, parts, verdicts)
             info = gather.gather(
                 folder, parts, islands=verdicts.islands, workers=workers, note=terminal.note
             )
@@ -248,12 +252,13 @@ def gather(
     return answer
 
 
-def _seal(folder: Path, verdicts: Verdicts) -> None:
+def _seal(folder: Path, parts: tuple[Path, ...], verdicts: Verdicts) -> None:
     """Give a live run that was cut short its verdict, and no long table."""
     from gridsieve.gathering import absent
 
     info = saved_info(folder)
-    if info and info.engine == "live" and not info.rounds_run and manifest.can_be_gathered(folder):
+    is_cut_short = info and info.engine == "live" and not info.rounds_run
+    if is_cut_short and not parts and manifest.can_be_gathered(folder):
         try:
             verdicts.conclusion = absent.seal_cut_short(folder, verdicts.workers)
             verdicts.sealed = True

@@ -18,11 +18,10 @@ from gridsieve.system import folders
 
 # With the exclusive lock, a second start on this disk is refused, and no memory is shared, which a
 # network file system could not do.
+_OPEN = "PRAGMA locking_mode = EXCLUSIVE; PRAGMA trusted_schema = OFF;"
 _SET_UP = """
-PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
-PRAGMA trusted_schema = OFF;
 CREATE TABLE IF NOT EXISTS identity (only INTEGER PRIMARY KEY, id TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS registers (key TEXT PRIMARY KEY, crc INTEGER, register BLOB NOT NULL);
 """
@@ -32,19 +31,23 @@ _REGISTER = msgpack.Decoder(Register)
 class SqliteDisk:
     """Its ``id`` is made with the database, so an empty disk inherits no vote."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, read_only: bool = False) -> None:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "registers")
-        folders.make(path.parent)
+        if not read_only:
+            folders.make(path.parent)
         with self._failing():
+            uri = path.absolute().as_uri() + ("?mode=ro&vfs=unix-none" if read_only else "")
             self._database = sqlite3.connect(
-                path, timeout=0, isolation_level=None, check_same_thread=False
+                uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
             )
-            self._database.executescript(_SET_UP)
-            new_id = os.urandom(8).hex()
-            self._database.execute("INSERT OR IGNORE INTO identity VALUES (0, ?)", (new_id,))
+            self._database.executescript(_OPEN)
+            if not read_only:
+                self._database.executescript(_SET_UP)
+                new_id = os.urandom(8).hex()
+                self._database.execute("INSERT OR IGNORE INTO identity VALUES (0, ?)", (new_id,))
+                folders.sync_path(path.parent)
             self.id = str(self._database.execute("SELECT id FROM identity").fetchone()[0])
-        folders.sync_path(path.parent)
 
     async def update(
         self, run: str, name: Name, change: Callable[[Register], Register]

@@ -137,16 +137,25 @@ class FolderSpool:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        folders.make(folder)
 
     async def save(self, name: Name, value: bytes) -> None:
-        await asyncio.to_thread(folders.replace, self._path(name), value)
+        await asyncio.to_thread(self._save, name, value)
+
+    async def get(self, name: Name) -> bytes | None:
+        with suppress(FileNotFoundError):
+            return await asyncio.to_thread(self._path(name).read_bytes)
+        return None
 
     async def drop(self, name: Name) -> None:
         await asyncio.to_thread(self._path(name).unlink, missing_ok=True)
 
     async def load(self) -> dict[Name, bytes]:
         return await asyncio.to_thread(self._load)
+
+    def _save(self, name: Name, value: bytes) -> None:
+        if name.number == 0:
+            folders.make(self._folder)
+        folders.replace(self._path(name), value)
 
     def _load(self) -> dict[Name, bytes]:
         found = {}

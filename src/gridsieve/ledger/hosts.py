@@ -37,6 +37,7 @@ _FIRST = Name(LEDGER, 0)
 _BALLOTS = 8  # that one call tries against other proposers
 _BACKOFF_S = 0.01
 _COPIES = 4  # of one log's segments, that a repair asks for at once
+_FEW = 5  # hosts that are asked for an entry that its voters do not give
 _CHILDREN = 5  # that follow the ledger through one host
 _HEARSAY_S = 1.5  # an older word that there is no new entry sends a host to the voters
 
@@ -152,7 +153,7 @@ class HostsStore(Store):
             self._copied[log] = numbers.stop
 
     def _run(self, name: Name) -> str:
-        return "" if name == _FIRST or not self._ledger.entries else self._ledger.start.author
+        return run_of(name, self._ledger.start.author if self._ledger.entries else "")
 
     def _keepers(self, log: str) -> list[Voter]:
         return self._ledger.keepers(self._ledger.writers[log].host)
@@ -164,7 +165,12 @@ class HostsStore(Store):
         return self._to_keep[1]
 
     def _everybody(self) -> list[str]:
-        return [*self._hosts, *(writer.host for writer in self._ledger.live())]
+        return list(dict.fromkeys([*self._hosts, *(one.host for one in self._ledger.live())]))
+
+    def _a_few(self) -> list[str]:
+        """Every host keeps the entries. If all asked all when the voters lag, none would answer."""
+        hosts = self._everybody()
+        return self._random.sample(hosts, min(_FEW, len(hosts)))
 
     async def _voters(self, name: Name) -> list[Voter]:
         if name == _FIRST:  # no disk or start is known yet, so all must agree
@@ -201,9 +207,8 @@ class HostsStore(Store):
             latest = self._newest.get(name.series, (0, []))[1]
             hosts = (one.host for one in keepers + latest)
             return await self._settle(name, await self._read(hosts, name, keepers))
-        if name == _FIRST:  # if all asked all while they wait for it, none would get to answer
-            others = self._random.sample(self._hosts, min(VOTERS, len(self._hosts)))
-            return await self._settle(name, await self._read(self._hosts[:VOTERS] + others, name))
+        if name == _FIRST:
+            return await self._search(name, self._hosts[:VOTERS])
         if name.number > len(self._ledger):
             return await self._search(name)
         return await self._next_entry(name)
@@ -220,7 +225,7 @@ class HostsStore(Store):
                     return None
         replies = await self._read((voter.host for voter in voters), name, voters)
         if not (_chosen(replies) or _is_quorum(voters, replies)):
-            replies = await self._read(self._everybody(), name)
+            replies |= await self._read(self._a_few(), name)
         elif _highest(replies).value is None:
             self._current_at = asked_at
         return await self._settle(name, replies)
@@ -232,8 +237,9 @@ class HostsStore(Store):
             self._parent = len(self._ledger), hosts[place] if place >= 0 else None
         return self._parent[1]
 
-    async def _search(self, name: Name) -> Value | None:
-        return await self._settle(name, await self._read(self._everybody(), name))
+    async def _search(self, name: Name, likely: Iterable[str] = ()) -> Value | None:
+        hosts = self._a_few() if name.series == LEDGER else self._everybody()
+        return await self._settle(name, await self._read([*likely, *hosts], name))
 
     async def _read(
         self, hosts: Iterable[str], name: Name, voters: list[Voter] | None = None
@@ -332,6 +338,11 @@ class HostsStore(Store):
             self._asking.add(task := asyncio.create_task(ask(host)))
             task.add_done_callback(self._asking.discard)
         return len(distinct)
+
+
+def run_of(name: Name, run: str) -> str:
+    """Under which a disk keeps that name. Entry 0 names the run, so it is under none."""
+    return "" if name == _FIRST else run
 
 
 def _is_quorum(voters: list[Voter], replies: Replies) -> bool:

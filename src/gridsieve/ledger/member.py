@@ -9,6 +9,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -39,7 +40,8 @@ from gridsieve.ledger.state import Ledger, Span, Writer
 from gridsieve.ledger.store import LEDGER, Damaged, Name, NoMajority, Store, Voter
 from gridsieve.ledger.watch import Pulse, Watch
 
-_QUIET_TICKS = 3
+_LOOKS = 30  # at another writer's log within the wait, unless a tick is longer
+_QUIET_LOOKS = 3
 
 
 @dataclass(frozen=True)
@@ -84,8 +86,9 @@ class Member:
         self.log = Log(self.id, store, spool, settings.backlog_bytes)
         self.trouble: OSError | None = None  # why the last segment could not be published
         self._settings, self._store, self._spool = settings, store, spool
-        self._appending = asyncio.Lock()
-        self._watch = Watch(_QUIET_TICKS * settings.tick_s)
+        self._appending, self._random = asyncio.Lock(), Random(id)
+        self._look_s = max(settings.tick_s, settings.wait_s / _LOOKS)
+        self._watch = Watch(_QUIET_LOOKS * self._look_s)
         self._spooled: dict[Name, bytes] = {}  # by earlier starts on this disk
         self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
         self._answered_s = 0.0  # the time since joining in which the store has answered
@@ -233,15 +236,23 @@ class Member:
                 del self._spooled[name]
 
     async def _append(self, next_entry: Callable[[], Entry | None]) -> None:
-        """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything."""
+        """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything.
+
+        Hosts that lose pause at random, for longer each time, so that they come to take turns.
+        """
+        rivals = 1
         async with self._appending:
             while (entry := next_entry()) is not None:
                 self.ledger.check(entry)
                 name = Name(LEDGER, len(self.ledger))
                 value = encode(name, entry)
+                began = _now()
                 standing = await self._store.create(name, value)
                 self.ledger.learn(name.number, standing)
                 if standing != value:
+                    rivals = min(2 * rivals, self._settings.hosts)
+                    pause_s = min((_now() - began) * rivals, self._settings.wait_s / 8)
+                    await asyncio.sleep(self._random.uniform(0, pause_s))
                     await read(self._store, self.ledger)
 
     async def _append_own(self, next_entry: Callable[[], Entry | None]) -> None:
@@ -361,7 +372,7 @@ class Member:
         await _each(map(self._succeed, earlier))
         await self._tidy()
         await _each(self._look_at(self.ledger.writers[id], pulse) for id, pulse in watched.items())
-        await asyncio.sleep(self._settings.tick_s)
+        await asyncio.sleep(self._look_s)
 
     async def _look_at(self, writer: Writer, pulse: Pulse) -> None:
         wait_s = self._settings.wait_s

@@ -132,11 +132,21 @@ async def serve(
     async with asyncio.TaskGroup() as tasks:
         while True:
             try:
-                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                tasks.create_task(converse(listener.accept()[0]))
+            except BlockingIOError:
+                await _readable(listener)
             except OSError:  # such as for want of descriptors, until idle ones are closed
                 await asyncio.sleep(TIMEOUT_S)
-            else:
-                tasks.create_task(converse(connection))
+
+
+async def _readable(listener: socket.socket) -> None:
+    """The loop's own ``sock_accept`` prints a traceback if it is cancelled as a client comes."""
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(listener, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(listener)
 
 
 def _decode(data: bytes, decoder: "msgpack.Decoder[Message | str]") -> Message:

@@ -8,7 +8,7 @@ judge and ``gather`` read only what counts, and a long run needs few files.
 import asyncio
 import os
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from itertools import count
@@ -28,7 +28,7 @@ from gridsieve.records.raw import FOLDER
 from gridsieve.system import folders
 
 _LENGTH_BYTES = 4
-_AT_ONCE = 16  # segments that are fetched
+_LOGS_AT_ONCE, _AT_ONCE = 4, 8  # that are fetched, and segments of each
 _RECENT = 256  # segments that are found without a search of their file
 
 P = ParamSpec("P")
@@ -96,10 +96,13 @@ class Mirror(Store):
     async def first_voters(self) -> list[Voter]:
         return await self._inner.first_voters() if self._inner else []
 
-    async def fetch_spans(self, ledger: Ledger, islands: Collection[int] | None = None) -> None:
-        """Copy what the folder lacks of the ledger, and of these islands' spans.
+    async def fetch_spans(
+        self, ledger: Ledger, islands: Collection[int] | None = None, beside: Sequence[Path] = ()
+    ) -> None:
+        """Copy the ledger, and what this folder and those ``beside`` it lack of the islands' spans.
 
-        By default, that is all of them, and also the logs that may still grow.
+        By default, that is all of them, and also the logs that may still grow. An ``OSError`` of
+        one log is raised once the others have been copied.
         """
         if (inner := self._inner) is None:
             return
@@ -110,17 +113,26 @@ class Mirror(Store):
         for number in range(len(ledger.islands)) if islands is None else islands:
             for span in ledger.islands[number].spans:
                 wanted[span.writer].update(span.segments)
-        for writer in list(ledger.live()) if islands is None else ():
-            if writer.owns:
-                wanted[writer.id].update(range(await inner.length(writer.id)))
-        for id, numbers in wanted.items():
-            held = await asyncio.to_thread(_numbers, self._folder, id) if numbers else set()
-            names = [Name(id, number) for number in sorted(numbers - held)]
-            for first in range(0, len(names), _AT_ONCE):
-                batch = names[first : first + _AT_ONCE]
-                values = await asyncio.gather(*map(inner.fetch, batch))
-                for name, value in zip(batch, values, strict=True):
-                    await self._do(self._add, name, value)
+        turns = asyncio.Semaphore(_LOGS_AT_ONCE)
+
+        async def copy(id: str, numbers: set[int]) -> None:
+            async with turns:
+                if islands is None and ledger.writers[id].owns:
+                    numbers.update(range(await inner.length(id)))
+                for folder in {self._folder, *beside} if numbers else ():
+                    numbers -= await asyncio.to_thread(_numbers, folder, id)
+                names = [Name(id, number) for number in sorted(numbers)]
+                for first in range(0, len(names), _AT_ONCE):
+                    batch = names[first : first + _AT_ONCE]
+                    values = await asyncio.gather(*map(inner.fetch, batch), return_exceptions=True)
+                    for name, value in zip(batch, values, strict=True):
+                        if isinstance(value, BaseException):
+                            raise value
+                        await self._do(self._add, name, value)
+
+        copies = (copy(id, numbers) for id, numbers in wanted.items())
+        for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
+            raise error
 
     async def _do(self, work: Callable[P, T], *args: P.args, **keywords: P.kwargs) -> T:
         """An ``OSError`` would pass for that of a store which may answer again."""

@@ -10,6 +10,8 @@ from msgspec import Struct, json
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.terms import Out
 from gridsieve.errors import InputError
+from gridsieve.gathering import sources
+from gridsieve.records.log import run_id
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import names
@@ -34,11 +36,9 @@ class Label(Struct):
 
 
 def run_in(folder: Path) -> str:
-    """Empty if the folder holds nothing of any run."""
-    from gridsieve.gathering import sources
-
+    """As in ``run.json``. Empty if the folder holds nothing of any run."""
     if (ledger := read_ledger(folder)).entries:
-        return ledger.start.author
+        return run_id(ledger.start.author).hex()
     return mark.run if (mark := sources.mark_of(folder)) else ""
 
 

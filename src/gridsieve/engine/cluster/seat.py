@@ -22,6 +22,7 @@ from gridsieve import plugins
 from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
 from gridsieve.engine.cluster.contacts import PING, Contacts, host_key
+from gridsieve.engine.cluster.holdings import AT_WORK
 from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
@@ -86,6 +87,9 @@ class Seat:
         self._terms["kind of store"] = kind_of_store(hosts)
         self._ledger, self._copies = Ledger(), local()
         self.contacts = Contacts(hosts, secret, self._ledger)
+        self.serve(
+            AT_WORK, lambda _: b"yes" if self.has_joined and not self.member.trouble else b""
+        )
         self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
         self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
         self._joining: Joining | None = None

@@ -7,19 +7,18 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridsieve.engine.cluster.contacts import Contacts, host_key
+from gridsieve.engine.cluster.holdings import REGISTERS, SPOOL, Holdings
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import Tasks
 from gridsieve.errors import InputError
+from gridsieve.ledger.disk import SqliteDisk
 from gridsieve.ledger.folder import FolderSpool, FolderStore
 from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Spool
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Name, Store, Voter
 from gridsieve.records.mirror import Mirror
-from gridsieve.records.raw import FOLDER
-from gridsieve.runfolder import names
 
-SPOOL, REGISTERS = Path(FOLDER, names.SPOOL), Path(FOLDER, names.REGISTERS)  # in a host's folder
 _REPAIR_S = 1.0
 
 
@@ -86,9 +85,8 @@ async def open_store(
         own = _OwnStore(folder, ledger)
         return Opened(own, own, me, str(folder))
 
-    from gridsieve.ledger.disk import SqliteDisk
-
     disk = exits.enter_context(closing(SqliteDisk(folder / REGISTERS)))
+    contacts.handlers |= Holdings(folder, disk).handlers()
     me = Voter(me.host, disk.id, me.start)
     everybody = [host_key(index) for index in range(len(hosts.names))]
     store = HostsStore(me, everybody, ledger, disk, contacts.votes)
