@@ -38,18 +38,11 @@ def _start(life: Life, track: Track, number: int, entries: log.Index) -> tapes.S
     start = tapes.Start(
         life.first_round, life.rounds, life.end is not None, life.successor or NEVER
     )
-    before = (one.rounds for one in track.lives if one.successor == life.first_round)
-    since, key = min(before, default=NEVER), SegmentKey(*life.id, 0)
-    if since < life.first_round and key in entries:
+    before = (one for one in track.lives if one.successor == life.first_round)
+    since = min((one.rounds for one in before if one.end is None), default=NEVER)
+    if since < life.first_round and (key := SegmentKey(*life.cell, 0)) in entries:
         for saved in log.decode(entries[key].frame(), {number}).saved:
-            if saved.island == number:
-                found = {at: _notices(image_of(own), since) for at, own in saved.pages.items()}
-                start.notices = {place: own for place, own in found.items() if own}
+            for place, pages in saved.pages.items() if saved.island == number else ():
+                records = store.records(image_of(pages))
+                start.stored[place] = [one for one in records if one.round >= since]
     return start
-
-
-def _notices(image: bytes, since: int) -> list[bytes]:
-    """Those that were written from this round on."""
-    pages = (one for one in store.records(image) if one.page >= store.SLOTS and not one.part)
-    beginnings = tuple(one.payload for one in pages if one.round >= since)
-    return [notice for notice in store.parse(image).notices if notice.startswith(beginnings)]

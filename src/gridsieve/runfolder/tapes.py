@@ -21,6 +21,7 @@ import msgspec
 from msgspec import Struct
 
 from gridsieve.records import tape
+from gridsieve.records.store import StoredPage
 from gridsieve.runfolder import names
 from gridsieve.scenario.model import Event
 from gridsieve.system import folders
@@ -39,7 +40,7 @@ class Start(Struct):
     logged: int  # its log has every row before this round, and perhaps some later ones
     ended: bool  # else its host failed, and what it ran after that is lost
     cut: int  # the first round of the next epoch
-    notices: dict[int, list[bytes]] = {}  # by place: those that it found from such lost rounds
+    stored: dict[int, list[StoredPage]] = {}  # by place: what it found from such lost rounds
 
 
 class Head(Struct):

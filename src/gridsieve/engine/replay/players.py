@@ -17,7 +17,6 @@ from gridsieve.commission import keying
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import Frame
 from gridsieve.engine.live.processes.plant_worker import LeftOff
-from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ReplayWriter
 from gridsieve.engine.replay.trace import Trace
@@ -26,6 +25,7 @@ from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
 from gridsieve.records import opcodes, rounding, store, tape
 from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
+from gridsieve.records.saved import image_of, pages_of
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
 from gridsieve.system.rounds import NEVER
@@ -186,10 +186,9 @@ class NodePlayer(Player):
         self._note, self._notes = note, Notes(self._write_note)
         self._frame = Frame()
         self._sample: Sample | None = None
-        self._last_round = -1
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
-        self._old_disks: dict[Date, bytes] = {}
+        self._lost_from = NEVER  # the round from which its last host may have run unlogged
 
     def forget(self, round: int) -> None:
         self.sent.pop(round, None)
@@ -243,7 +242,7 @@ class NodePlayer(Player):
             node.receive(self._frame)
         node.end(round)
         self._send(met)
-        self._writer.polls, self._last_round = met.polls[1], round
+        self._writer.polls = met.polls[1]
         late_ms = self._late_ms(start, round)
         node.finish(round, late_ms or 0.0)
         if late_ms is not None:
@@ -295,8 +294,9 @@ class NodePlayer(Player):
             self._island.check_programs([station])
             station.end_node()
             self._leave_disk(boot)
-        if boot.found.round > self._last_round and boot.found.setpoint is not None:
-            self._commit_lost(boot.found, start.notices.get(self.place, []))
+        if start.first_round and not boot.after_crash:
+            self._put_back(start.stored.get(self.place, []))
+        self._lost_from = NEVER if start.ended else start.logged
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
         kit = station.kit._replace(
@@ -317,28 +317,25 @@ class NodePlayer(Player):
         )
 
     def _note_write(self, round: int, count: int) -> None:
-        """Before it is made: keep the store as it is, if a later start may find it so."""
+        """Before it is made: keep the store as it is, since a later start may find it so."""
         self._written, self._before_write = (round, count), self.station.drive.file.read()
-        for date in self._island.survey.old_disks.get(self.place, ()):
-            if date < self._written:
-                self._old_disks.setdefault(date, self._before_write)
 
     def _leave_disk(self, boot: tape.Boot) -> None:
         """As the next start found it. It holds what this code committed, and not the live run."""
         station, found = self.station, boot.found
         date = found.round, found.count
-        if date in self._old_disks and not boot.after_crash:
-            station.drive = Drive.simulated()
-            station.drive.file.replace(self._old_disks.pop(date))
-        elif self._writer.is_out and date < self._written:
+        if self._writer.is_out and date < self._written:
             station.drive.file.replace(self._before_write)
         elif found.synced:
             self._writer.sync()
 
-    def _commit_lost(self, found: tape.Found, notices: list[bytes]) -> None:
-        """What the live run wrote in rounds that no tape has. No code can make that again."""
-        assert found.setpoint is not None
-        opened = store.Store(self.station.drive.file)
-        opened.sequence = found.count - 1
-        opened.write(found.round, found.setpoint, notices, memory=found.memory)
-        opened.sync()
+    def _put_back(self, stored: list[store.StoredPage]) -> None:
+        """As a new epoch finds the store, with what the live run wrote in rounds that are lost.
+
+        No code can make that again. It displaces no notice that changed code has written.
+        """
+        pages = pages_of(self.station.drive.file.read())
+        for record in (one for one in stored if one.round >= self._lost_from):
+            if record.page < store.SLOTS or record.page not in pages:
+                pages[record.page] = record._replace(sequence=store.count(record.sequence)).encode()
+        self.station.drive.file.replace(image_of(pages))
