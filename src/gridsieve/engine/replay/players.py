@@ -184,7 +184,7 @@ class NodePlayer(Player):
         self.unfated: list[tuple[int, bytes]] = []  # from changed code, beyond the tape's names
         self.trace: Trace | None = None
         self._note, self._notes = note, Notes(self._write_note)
-        self._frame = Frame()
+        self._frame, self._is_dead = Frame(), False
         self._sample: Sample | None = None
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
@@ -218,7 +218,7 @@ class NodePlayer(Player):
                 self._boot(start, item)
 
     def _write_note(self, line: bytes) -> None:
-        if first_round(line) < self._island.end:
+        if first_round(line) < self._island.end and not self._is_dead:
             self._note(line)
         if self.trace:
             self.trace.note(line)
@@ -244,7 +244,9 @@ class NodePlayer(Player):
         self._send(met)
         self._writer.polls = met.polls[1]
         late_ms = self._late_ms(start, round)
+        self._is_dead = late_ms is None and round < start.logged  # the kill came before its notes
         node.finish(round, late_ms or 0.0)
+        self._is_dead = False
         if late_ms is not None:
             _extend(self.rows, Rows(0, self.place, round, bytes(self.station.log.rows)), ROW_SIZE)
 
