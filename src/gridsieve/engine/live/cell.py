@@ -10,7 +10,7 @@ from threading import Thread
 from typing import Literal
 
 from msgspec import msgpack
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from gridsieve import plugins
 from gridsieve import scenario as scenarios
@@ -123,6 +123,7 @@ class Cell(Thread):
         startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._seat.require_same_inputs()
         self._until(crew.is_ready, self._check_start)
+        self._announce()
         checkpoint = self._send(recorder.cut(first)[0], "running")
         self._until(lambda: self._seat.synced > checkpoint, self._check_start)
 
@@ -136,7 +137,8 @@ class Cell(Thread):
         if (late := startup.start()) > first:
             recorder.add(LateStart(first, late))
         host.started(startup.slowdown)
-        self._announce(exits)
+        (announcing := Thread(target=self._announce)).start()
+        exits.callback(announcing.join)
         self._supervise(group, startup)
 
     def _supervise(self, group: ProcessGroup, startup: Startup) -> None:
@@ -300,24 +302,15 @@ class Cell(Thread):
             start.files["scenario.toml"] = scenarios.dumps(scenario).encode()
         return start
 
-    def _announce(self, exits: ExitStack) -> None:
-        """Say in ``run.json`` when round 0 is due. The log meets any error of the disk too."""
+    def _announce(self) -> None:
+        """Say in ``run.json`` what is known of round 0. The log meets any error of the disk too."""
         start, folder = self._start, self._part.folder
         if start.first_round or self._seat.index:
             return
-        info = RunInfo(
-            engine="live",
-            run=log.run_id(self._seat.run).hex(),
-            mark=start.mark,
-            slowdown=start.slowdown,
-        )
-        info = replace(info, started_unix=start.started_unix, waited=start.waited)
-        info.hosts = [HostRecord(**asdict(host)) for host in start.hosts]
-
-        def save() -> None:
-            with suppress(OSError):
+        info = RunInfo(engine="live", run=log.run_id(self._seat.run).hex(), mark=start.mark)
+        info.slowdown, info.started_unix = start.slowdown, start.started_unix
+        info.waited, info.hosts = start.waited, [HostRecord(**asdict(one)) for one in start.hosts]
+        with suppress(OSError):
+            if start.started_unix is None:
                 start.keys.save(folder)
-                info.save(folder)
-
-        (saving := Thread(target=save)).start()
-        exits.callback(saving.join)
+            info.save(folder)
