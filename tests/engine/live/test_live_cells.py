@@ -73,7 +73,7 @@ def test_orders_go_by_the_round_of_each_cell_that_they_touch(part, write, held, 
         command.ends(0)
     run, cell = first.manifest, first.summary["cells"][slow]
     assert run["complete"] and not first.faults("lost")
-    early, late = (row["round"] for row in first.rows("events"))
+    early, late = sorted(row["round"] for row in first.rows("events"))
     assert early == behind and run["rounds_run"] > late >= ahead
     assert run["island_rounds"] == {f"isle-{slow}": behind + 1}
     assert not cell["real_time"] and cell["held_back_by"].startswith(f"host {slow}")
@@ -94,12 +94,14 @@ def test_a_host_that_has_ended_serves_a_slow_one_and_takes_its_orders(part, writ
     assert [row["node"] for row in first.rows("events")] == ["isle-1/0"]
 
 
-def test_an_island_that_was_behind_stays_as_far_behind_after_a_takeover(part, write):
+def test_a_takeover_does_not_make_an_island_that_was_behind_pass_for_real_time(part, write):
     write(OPEN)
     first, second = (part(index, 2) for index in range(2))
     second.logs(21, 1)
-    second.others()[0].suspend()
+    (plant := second.others()[0]).suspend()
     wait_for(lambda: is_far_behind(second))
+    plant.resume()
+    second.logs(second.logged(1) + 20, 1)
     second.kill(first)
     second = part(1, 2)
     second.says("started")

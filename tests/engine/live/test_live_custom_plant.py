@@ -56,7 +56,7 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
     for command in (first, second):
         command.ends(0)
 
-    back = first.faults("restart", node="isle-0/0")[0]["round"]
+    back = first.faults("restart", node="isle-0/0")[0]["until"]
     last_logged, charge = back - 1, charges(tmp_path)[back]
     assert before[last_logged] < before[10] < 100
     assert ("starts afresh" in first.text) == (plant == "Forgetful")

@@ -9,7 +9,7 @@ from live_rigs import ENDLESS, hijack, scenario
 
 from gridsieve.control.trust.records import Record
 from gridsieve.engine.live import operator
-from gridsieve.records import store
+from gridsieve.records import log, store
 
 pytestmark = pytest.mark.serial
 
@@ -80,7 +80,7 @@ def test_a_replacement_waits_for_a_slow_backup_and_resumes_its_plant(part, write
     for command in (first, *others):
         command.ends(0)
     rows = sorted(first.rows("plant", node="isle-0/0"), key=lambda row: row["round"])
-    count = first.faults("restart", node="isle-0/0")[0]["round"]
+    count = first.faults("restart", node="isle-0/0")[0]["until"]
     assert rows[count]["setpoint"] == rows[count - 1]["setpoint"] != 1
 
 
@@ -141,13 +141,9 @@ def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, 
     first, second = (part(index, 3, *SPREAD, "--wait", 20) for index in range(2))
     time.sleep(4)
     survivor.signal_all(signal.SIGCONT)
-    for command in (first, second):
-        command.says("started")
-    first.wait(60)
-    operator.stop(first.out)
-    for command in (first, second, survivor):
-        command.ends(0)
-    assert all(first.faults("restart", node=f"isle-0/{host}") for host in (0, 1))
+    for command in (first, second):  # two disks of three are gone, so the run cannot go on
+        command.ends(3)
+        assert "started" not in command.text and not log.index(command.folders)
 
 
 # As a scenario of many thousand events does.
