@@ -61,7 +61,7 @@ def test_an_altered_store_stays_named_though_the_manifest_is_damaged_too(tmp_pat
 def test_a_hole_in_a_log_is_named_though_no_round_passed_in_it(tmp_path):
     plan = api.build(TWO)
     segments = as_live(frames_of(plan, tmp_path / "virtual"), plan)
-    others, own = ([one for one in segments if one.key.host == host] for host in (0, 1))
+    others, own = ([one for one in segments if one.key.stream == host] for host in (0, 1))
     own[12:12] = [Segment(own[11].key, own[11].rounds)] * 2  # time stood still for these
     own = [replace(one, key=SegmentKey(1, 0, at)) for at, one in enumerate(own) if at != 12]
     gathered(tmp_path / "run", others + own)

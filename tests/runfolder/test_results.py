@@ -9,9 +9,8 @@ from log_rigs import save
 
 from gridsieve import api
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.concluding import give_verdict
-from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
+from gridsieve.gathering import absent
 from gridsieve.records.observations import Thinned
 
 PLAN = scenarios.from_dict(
@@ -34,11 +33,10 @@ def frames(tmp_path_factory):
 
 def without_tables(frames, shell, *thinned):
     """The folder as `run --no-tables` leaves it, by a judge that saw every round."""
-    segments, verdicts = as_live(frames, PLAN), Verdicts(workers=1, islands=[])
-    next(one for one in segments if one.end and one.key.host == 0).observations += thinned
+    segments = as_live(frames, PLAN)
+    next(one for one in segments if one.end and one.key.stream == 0).observations += thinned
     out = save(shell.folder / "run", segments)
-    give_verdict(out, PLAN, {}, verdicts, pytest.fail)
-    api.Run(out, verdicts.on(out)).save()
+    api.Run(out, absent.seal_cut_short(out, 1).verdict).save()
     return out
 
 

@@ -84,7 +84,7 @@ def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
     judge, numbers = Follower(folder, planned, workers), [*range(len(planned.islands))]
     disks = found.disks(found.history(planned).scenario.events)
     outcomes = judge.close(numbers, disks, with_records=True)
-    concluded = conclusion.of_outcomes(planned, found.ledger, outcomes, "live", found.outlines.run)
+    concluded = conclusion.of_outcomes(planned, found.ledger, outcomes)
     _seal(folder, planned, found.ledger, concluded, outcomes)
     return concluded
 

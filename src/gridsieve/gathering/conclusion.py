@@ -20,7 +20,6 @@ from gridsieve.judge.fleet import Fleet, merge
 from gridsieve.judge.verdict import Verdict
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.state import Ledger
-from gridsieve.records import log
 from gridsieve.records.history import with_its_end
 from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.payload import Payload
@@ -83,8 +82,7 @@ def conclude(
     ]
     added = judge_here(lacking) if lacking else {}
     outcomes |= {number: Outcome.decode(data) for number, data in added.items()}
-    name = log.run_id(ledger.start.author).hex()
-    found = of_outcomes(planned, ledger, outcomes, "live", name)
+    found = of_outcomes(planned, ledger, outcomes)
     return Conclusion(found.verdict, found.info, added).encode()
 
 
@@ -105,14 +103,10 @@ def logged_outcomes(ledger: Ledger, segments: Segments) -> dict[int, Outcome]:
     return found
 
 
-def of_outcomes(
-    planned: Scenario, ledger: Ledger, outcomes: Mapping[int, Outcome], engine: str, name: str
-) -> Conclusion:
+def of_outcomes(planned: Scenario, ledger: Ledger, outcomes: Mapping[int, Outcome]) -> Conclusion:
     own = [outcomes[number] for number in range(len(planned.islands))]
     results: Sequence[IslandResult] = [one.result for one in own]
-    info = summed_up(
-        summary.merged(planned, ledger, [one.run for one in own], engine, name), results
-    )
+    info = summed_up(summary.merged(planned, ledger, [one.run for one in own]), results)
     faults = fault_spans(fault for result in results for fault in result.measured.faults)
     judged = (result.outcome for result in results if result.outcome)
     return Conclusion(merge(Fleet(as_run(planned, ledger, info), info, faults), judged), info)

@@ -21,7 +21,6 @@ from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.thinning import Thinner
 from gridsieve.ledger.state import Ledger
 from gridsieve.records import log
-from gridsieve.records.history import Track
 from gridsieve.records.mirror import update_ledger
 from gridsieve.records.observations import Broken, Judged, Note, Thinned
 from gridsieve.records.segment import StreamId, lacking
@@ -43,11 +42,12 @@ class Follower:
         """With ``only``, it follows just that island of a virtual run."""
         self.again = 0  # how often an island had to be judged anew
         self.ledger = Ledger()
-        self._scenario, self._workers, self._only = scenario, workers, only
+        self._scenario, self._workers = scenario, workers
         self._folder, self._logs = folder, Logs(folder, only)
         self._passes: dict[int, JudgePass] = {}
         self._course: Course | None = None
         self._reached: dict[StreamId, int] = {}  # rounds, at the last step
+        self._closed: set[int] = set()
         self._told: set[tuple[int, str]] = set()
 
     @property
@@ -67,13 +67,13 @@ class Follower:
             return
         self._reached = dict(reached)
         course = self._read(outlines := self._logs.outlines)
-        numbers = [number for number in self._owned(host) if self._is_due(number, course)]
+        numbers = self._due(host, course)
         self._passes = {number: self._passes[number] for number in self._passes.keys() & numbers}
         while numbers:
             if not self._all_go_on(numbers, course) and self._logs.unfolded() is not outlines:
                 course = self._read(outlines := self._logs.outlines)
             for group in self._groups(numbers, course):
-                settled = _settled(course.tracks[group[0].number])
+                settled = course.rounds(group[0].number) - SETTLING_ROUNDS
                 before = [one.judge.judged for one in group]
                 yield from self._feed(group, course, settled)
                 for one, judged in zip(group, before, strict=True):
@@ -102,9 +102,7 @@ class Follower:
     def conclude(self) -> Conclusion:
         """Of a run whose logs are all here, and will grow no more."""
         outcomes = self.close(list(range(len(self._scenario.islands))))
-        assert self._course is not None
-        info = self._course.info
-        return conclusion.of_outcomes(self._scenario, self.ledger, outcomes, info.engine, info.run)
+        return conclusion.of_outcomes(self._scenario, self.ledger, outcomes)
 
     def close(
         self, numbers: list[int], disks: Sequence[Disk] = (), *, with_records: bool = False
@@ -121,6 +119,7 @@ class Follower:
         done = list(pools.each(lambda task: self._close(task, course, disks), tasks, count))
         for number in numbers:
             self._passes.pop(number, None)
+        self._closed.update(numbers)
         records = {}
         if with_records:
             records = record(course, numbers, log.index([self._folder]), disks, self._workers)[1]
@@ -151,18 +150,15 @@ class Follower:
         self._course = Course(found, self._course)
         return self._course
 
-    def _owned(self, host: int) -> Iterable[int]:
-        if self._only is not None:
-            return [self._only]
-        return sorted(at for one in self.ledger.live() if one.index == host for at in one.owns)
-
-    def _is_due(self, number: int, course: Course) -> bool:
-        """An island that has ended is left to ``close``, with whatever pass it has."""
-        lives = course.tracks[number].lives
-        if not lives or any(life.holes for life in lives):
-            return False
-        has_ended = any(one.end not in (None, "released") for one in lives if not one.successor)
-        return number in self._passes or not has_ended
+    def _due(self, host: int, course: Course) -> list[int]:
+        """Of a virtual run, all islands are. One with a hole is still being fetched."""
+        owned = {at for one in self.ledger.live() if one.index == host for at in one.owns}
+        return [
+            number
+            for number, track in enumerate(course.tracks)
+            if (number in owned or not course.live) and number not in self._closed
+            if track.lives and not any(life.holes for life in track.lives if life.successor)
+        ]
 
     def _close(
         self, numbers: list[int], course: Course, disks: Sequence[Disk]
@@ -220,10 +216,3 @@ class Follower:
 
 def _is_spoiled(one: JudgePass) -> bool:
     return one.stale or one.revised
-
-
-def _settled(track: Track) -> int:
-    """The round before which no more rows are expected from the seats that keep up."""
-    crew = [life for life in track.lives if life.cell == track.lives[-1].cell]
-    reached = [max(life.rounds - SETTLING_ROUNDS, 0) for life in crew]
-    return max(min(reached), max(reached) - 2 * STRIDE_ROUNDS)

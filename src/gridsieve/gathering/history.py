@@ -21,7 +21,7 @@ from gridsieve.records.agenda import Agenda
 from gridsieve.records.history import History, Life, Track, bridged, last_moments, with_its_end
 from gridsieve.records.info import Cell, Epoch, Gone, Pace
 from gridsieve.records.observations import Behind, ByKind, Observation, OrderPosted, OrdersRead
-from gridsieve.records.segment import Host, KeySpan, Segment, SegmentKey, Start, StreamId
+from gridsieve.records.segment import Ending, Host, KeySpan, Segment, SegmentKey, Start, StreamId
 from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER
 from gridsieve.system.spans import Span, Spans
@@ -33,9 +33,12 @@ _UNKNOWN = -1  # the stream of an epoch of which no start is here
 class _Stream:
     """All that its outlines say, whatever counts of that."""
 
-    last: Segment
+    seat: int
     rounds: int = 0
+    end: Ending | None = None
+    cpu_seconds: float = 0.0
     start: Start | None = None
+    helped: dict[int, int] = field(default_factory=dict)
     holes: list[Span] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     paces: list[Pace] = field(default_factory=list)
@@ -47,10 +50,14 @@ class _Stream:
         self.failures += [(failed, text) for text in segment.failures]
         if follows_a_hole:
             self.holes.append((self.rounds, max(self.rounds, segment.rounds)))
-        self.last = segment if segment.end or not self.last.end else self.last
+        self.end, self.cpu_seconds = (
+            segment.end or self.end,
+            max(self.cpu_seconds, segment.cpu_seconds),
+        )
         self.rounds, self.start = max(self.rounds, segment.rounds), segment.start or self.start
         self.observations += segment.observations
         self.paces += segment.paces
+        self.helped |= segment.helped
 
 
 class _Stint(NamedTuple):
@@ -74,12 +81,14 @@ def read(outlines: Outlines, ledger: Ledger, planned: Scenario, engine: str = "l
     agenda, scenario = summary.agenda(planned, ledger)
     reader = _Reader(streams, scenario, agenda)
     ways = reader.live(ledger) if first.engine == "live" else reader.virtual()
-    runs = [_of_island(run, track, planned, at, first) for at, (track, run) in enumerate(ways)]
+    runs = [_of_island(run, track, planned, at) for at, (track, run) in enumerate(ways)]
+    for run in runs:
+        run.engine, run.run, run.mark = first.engine, outlines.run, first.mark
     scenario = with_its_end(scenario, max((run.cell.rounds_run for run in runs), default=0))
     return Logged(
         planned=planned,
         scenario=scenario,
-        info=summary.merged(planned, ledger, runs, first.engine, outlines.run),
+        info=summary.merged(planned, ledger, runs),
         tracks=[track for track, _ in ways],
         orders=agenda.orders,
         cuts=agenda.cuts,
@@ -96,14 +105,14 @@ def _streams(outlines: Outlines) -> dict[StreamId, _Stream]:
     for segment in outlines.telling:
         key = segment.key
         if key.id not in streams:
-            streams[key.id] = _Stream(segment)
+            streams[key.id] = _Stream(key.seat)
         streams[key.id].add(segment, key.number > 0 and key in firsts)
     for span in outlines.spans:
         streams[span[:2]].segments.append(span)
     return streams
 
 
-def _of_island(run: IslandRun, track: Track, planned: Scenario, at: int, start: Start) -> IslandRun:
+def _of_island(run: IslandRun, track: Track, planned: Scenario, at: int) -> IslandRun:
     """From that of its whole track."""
     name = planned.islands[at].name
 
@@ -118,11 +127,10 @@ def _of_island(run: IslandRun, track: Track, planned: Scenario, at: int, start: 
     return replace(
         run,
         cell=replace(run.cell, islands=[name], epochs=epochs),
-        mark=start.mark,
         slow_code=[one for one in run.slow_code if is_own(one.node)],
         overruns={node: count for node, count in run.overruns.items() if is_own(node)},
         gone=[one for one in gone if one.nodes],
-        thinned=track.thinned(at) if planned.disk_budget_gb else [],
+        thinned=track.thinned.get(at, []),
     )
 
 
@@ -144,7 +152,7 @@ class _Reader:
     def live(self, ledger: Ledger) -> list[tuple[Track, IslandRun]]:
         cells: dict[int, dict[int, StreamId]] = defaultdict(dict)  # by island and epoch
         for id, stream in self._streams.items():
-            if stream.start and not stream.last.key.seat:
+            if stream.start and not stream.seat:
                 for number, epoch in stream.start.epochs.items():
                     cells[number][epoch] = id
         ways, known = [], dict[object, tuple[Track, IslandRun]]()
@@ -191,9 +199,12 @@ class _Reader:
             lives = self._crew(stint, start, counted)
             owner = lives[0]
             track.rounds = owner.rounds if owner.end or stint.until is None else stint.until
+            cut_off = [one for one in lives[1:] if self._lacks_its_end(one)]
             if owner.rounds < (stint.until or 0) or (island.ended and not (later or owner.end)):
-                owner.holes.append((owner.rounds, track.rounds))
-                owner.rounds = track.rounds
+                cut_off.append(owner)
+            for life in cut_off:
+                life.holes.append((min(life.rounds, track.rounds), track.rounds))
+                life.rounds = track.rounds
             for life in lives:
                 life.rounds = min(life.rounds, track.rounds) if later is None else life.rounds
                 self._find_gone(life, lives, start)
@@ -211,8 +222,13 @@ class _Reader:
             run.end = None
         if run.end:
             track.final = {stints[-1].cell}
-        run.is_whole &= island.ended
         return track, run
+
+    def _lacks_its_end(self, helper: Life) -> bool:
+        """Whether its owner has logged more of it than is here."""
+        spans = self._streams[helper.id].segments if helper.id in self._streams else []
+        held = max((first + count for _, _, first, count in spans), default=0)
+        return held < self._streams[helper.cell].helped.get(helper.seat, 0)
 
     def _presumed(self, stint: _Stint, number: int) -> Start:
         island = self._scenario.islands[number]
@@ -233,13 +249,13 @@ class _Reader:
         life = Life(id=id, host=host, first_round=first, rounds=first)
         life.successor = None if cut == NEVER else cut
         if stream := self._streams.get(id):
-            life.rounds, life.end = max(first, min(stream.rounds, cut)), stream.last.end
+            life.rounds, life.end = max(first, min(stream.rounds, cut)), stream.end
             life.holes = [
                 (max(first, min(a, cut)), max(first, min(b, cut))) for a, b in stream.holes
             ]
             life.observations = [seen for seen in stream.observations if seen.round < cut]
             life.paces = [pace for pace in stream.paces if pace.round < cut]
-            life.cpu_seconds = stream.last.cpu_seconds
+            life.cpu_seconds = stream.cpu_seconds
         return life
 
     def _find_gone(self, life: Life, crew: list[Life], start: Start) -> None:

@@ -177,8 +177,9 @@ class Pass(ABC):
             state = IslandState(self.number, self._island)
             for _, key, saved in sorted(self._saved, key=lambda one: one[:2]):  # noqa: B007
                 state.add(saved)
-            for index, image in state.images().items():
-                yield index, key.id, self._track.rounds - 1, image
+            images = state.images()
+            for index in range(self._island.size):
+                yield index, key.id, self._track.rounds - 1, images.get(index, b"")
 
     def _choose_stores(self, disks: Sequence[Disk]) -> dict[str, str]:
         """Returns the digests of those that were sealed, and are lost."""

@@ -49,18 +49,11 @@ class Sources:
         return history.read(self.outlines, self.ledger, planned, self.engine)
 
     def disks(self, events: Sequence[Event]) -> list[Disk]:
-        """Those whose stores may be later than the logged ones. On a fenced host they are void."""
-        if self.old:
-            return [self.disk(folder, events) for folder in self.folders]
-        own = self.disk(self.folders[0], events)
-        is_alone = len({writer.name for writer in self.ledger.writers.values()}) == 1
-        if is_alone:
-            return [own, *(self.disk(folder, events) for folder in self.folders[1:])]
-        return [own] if own.digests else []
+        return [self.disk(folder, events) for folder in self.folders]
 
     def disk(self, folder: Path, events: Sequence[Event] = ()) -> Disk:
         info = saved_info(folder) or RunInfo(engine="unknown")
-        ran_on, replaced = set[str](), dict[str, int]()
+        ran_on, replaced = set[str](), self._taken_over()
         if self.old:
             ran_on, replaced = self.old.ran_on(info), self.old.replaced(folder)
         elif info.segments and lacking(self.outlines.spans, info.segments):
@@ -71,6 +64,19 @@ class Sources:
         wiped = {node for one in lossy if one.until and one.until in since for node in one.nodes}
         digests = manifest.as_sealed(folder)
         return Disk(folder, self.mark, digests, least, ran_on, replaced, wiped)
+
+    def _taken_over(self) -> dict[str, int]:
+        """By node, where its last epoch began. Another host's store that ran past that is void."""
+        if len({writer.name for writer in self.ledger.writers.values()}) < 2:
+            return {}
+        starts = (one.start for one in self.outlines.telling if one.start)
+        later = (one for one in starts if any(one.epochs.values()))
+        return {
+            node: start.first_round
+            for start in sorted(later, key=lambda one: one.first_round)
+            for host in start.hosts
+            for node in host.nodes
+        }
 
 
 def mark_of(folder: Path) -> Mark | None:

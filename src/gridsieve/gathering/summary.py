@@ -36,6 +36,8 @@ class IslandRun(Struct, kw_only=True):
     thinned: list[Span] = []
     held_up_by: str = ""  # the host, when it was furthest behind
     unlisted_round: int | None = None
+    engine: str = "live"
+    run: str = ""  # what its logs call it
     mark: Mark | None = None
 
 
@@ -45,19 +47,17 @@ def agenda(planned: Scenario, ledger: Ledger) -> tuple[Agenda, Scenario]:
     return found, replace(planned, events=found.events) if found.orders else planned
 
 
-def merged(
-    planned: Scenario, ledger: Ledger, runs: Sequence[IslandRun], engine: str, name: str
-) -> RunInfo:
+def merged(planned: Scenario, ledger: Ledger, runs: Sequence[IslandRun]) -> RunInfo:
     """``runs`` is by island."""
-    names = [island.name for island in planned.islands]
+    names, engine = [island.name for island in planned.islands], runs[0].engine
     reached = {island: run.cell.rounds_run for island, run in zip(names, runs, strict=True)}
     rounds, ends = max(reached.values(), default=0), {run.end for run in runs}
     is_short = min(reached.values(), default=0) < planned.rounds
-    complete = bool(runs) and all(run.is_whole for run in runs)
+    complete = all(run.is_whole for run in runs) and all(one.ended for one in ledger.islands)
     meant = {"asked", "interrupted"} if planned.open_ended else {"asked"}
     info = RunInfo(
         engine=engine,
-        run=name,
+        run=next((run.run for run in runs if run.run), ""),
         mark=next((run.mark for run in runs if run.mark), None),
         rounds_run=rounds,
         island_rounds={island: own for island, own in reached.items() if own < rounds},

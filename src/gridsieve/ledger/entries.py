@@ -13,8 +13,8 @@ from gridsieve.errors import InputError
 from gridsieve.ledger.store import LEDGER, Count, Damaged, Name, Voter, WriterId
 
 VERSION: Final = 1
-_MAGIC = b"GSLG"
-_LEAD = len(_MAGIC) + 4
+MAGIC = b"GSLG"
+_LEAD = len(MAGIC) + 4
 
 Positive = Annotated[int, Meta(ge=1, lt=1 << 32)]
 Voters = Annotated[list[Voter], Meta(max_length=5)]
@@ -187,4 +187,4 @@ def _decode(name: Name, value: bytes, decoder: "msgpack.Decoder[Content]") -> Co
 
 
 def _lead(body: bytes | memoryview) -> bytes:
-    return _MAGIC + crc32(body).to_bytes(4)
+    return MAGIC + crc32(body).to_bytes(4)

@@ -1,5 +1,6 @@
 """What a run's logs say beside their rows: who ran which rounds, and what they observed."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -7,10 +8,11 @@ from msgspec.structs import replace
 
 from gridsieve.records.agenda import Cut
 from gridsieve.records.info import LAST_MOMENTS_S, Gone, Pace, PublicKeys, RunInfo
-from gridsieve.records.observations import MissedBeats, MonitorGap, Observation, Thinned
+from gridsieve.records.observations import ByKind, MissedBeats, MonitorGap, Observation, Thinned
 from gridsieve.records.parcel import Parcel
 from gridsieve.records.segment import Ending, Host, KeySpan, StreamId
 from gridsieve.scenario.model import Scenario
+from gridsieve.system.caching import cached_property
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 from gridsieve.system.spans import Span, Spans
 
@@ -86,10 +88,13 @@ class Track:
         tails = ((one.rounds, one.successor or NEVER) for one in self.lives if not one.end)
         return Spans([*tails, *(hole for one in self.lives for hole in one.holes)])
 
-    def thinned(self, number: int) -> list[Span]:
-        """The rounds that this island's judges have ordered to be given up."""
-        seen = (one for life in self.lives for one in life.observations)
-        return [*Spans(o.span for o in seen if isinstance(o, Thinned) and o.island == number)]
+    @cached_property
+    def thinned(self) -> dict[int, list[Span]]:
+        """By island, the rounds that its judges have ordered to be given up."""
+        spans = defaultdict(list)
+        for seen in ByKind(one for life in self.lives for one in life.observations)[Thinned]:
+            spans[seen.island].append(seen.span)
+        return {number: [*Spans(own)] for number, own in spans.items()}
 
 
 @dataclass(eq=False, kw_only=True)

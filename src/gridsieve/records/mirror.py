@@ -19,7 +19,7 @@ from typing import NamedTuple, ParamSpec, TypeVar
 from msgspec import Struct, msgpack
 
 from gridsieve.errors import InputError, MachineError
-from gridsieve.ledger.entries import Segment, Tombstone, decode_entry, decode_segment, encode
+from gridsieve.ledger.entries import MAGIC, Segment, Tombstone, decode_entry, decode_segment, encode
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Store, Voter
 from gridsieve.records import log
@@ -28,6 +28,7 @@ from gridsieve.records.raw import FOLDER
 from gridsieve.system import folders
 
 _LENGTH_BYTES = 4
+_LEAD_BYTES = _LENGTH_BYTES + len(MAGIC)
 _LOGS_AT_ONCE, _AT_ONCE = 4, 8  # that are fetched, and segments of each
 _RECENT = 256  # segments that are found without a search of their file
 
@@ -174,7 +175,7 @@ class Mirror(Store):
             decode_entry(name.number, value)
             folders.make(path.parent)
             with folders.naming(path), path.open("ab") as file:
-                file.truncate(sum(_LENGTH_BYTES + len(one) for one in entries))  # a torn end
+                file.truncate(_size(entries))  # a torn end
                 file.write(len(value).to_bytes(_LENGTH_BYTES) + value)
                 file.flush()
                 os.fdatasync(file.fileno())
@@ -184,13 +185,15 @@ class Mirror(Store):
 
     def _ledger(self) -> list[bytes]:
         if self._entries is None:
-            values = list(_values(self._folder))
-            intact = len(_intact(values))
-            if self._inner is None and intact < len(values) - 1:
-                raise Damaged(f"{_ledger_file(self._folder)}: entry {intact} is damaged")
-            if values:  # whoever wrote the last may have died before its sync
-                folders.sync_path(_ledger_file(self._folder))
-            self._entries = values[:intact]
+            path, values = _ledger_file(self._folder), _intact(list(_values(self._folder)))
+            if path.is_file():
+                folders.sync_path(path)  # whoever wrote the last may have died before its sync
+                if (
+                    self._inner is None
+                    and MAGIC in path.read_bytes()[_size(values) + _LEAD_BYTES :]
+                ):
+                    raise Damaged(f"{path}: entry {len(values)} is damaged, and others follow it")
+            self._entries = values
         return self._entries
 
     def _log(self, writer: str) -> "_WritersLog":
@@ -277,6 +280,10 @@ def _values(folder: Path, first: int = 0) -> Iterator[bytes]:
                     file.seek(length, os.SEEK_CUR)
                 else:
                     yield file.read(min(length, size))
+
+
+def _size(values: list[bytes]) -> int:
+    return sum(_LENGTH_BYTES + len(one) for one in values)
 
 
 def _intact(values: list[bytes]) -> list[bytes]:

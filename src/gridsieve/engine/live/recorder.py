@@ -44,6 +44,7 @@ class Recorder:
         self._cpu_s = dict[int, float]()  # by process
         self._stored: list[Stored] = []  # at a helper
         self._helpers_frames: list[bytes] = []
+        self._helped: dict[int, int] = {}
         self._until_checkpoint = 0  # bytes
 
     def begin(self, start: Start) -> None:
@@ -70,6 +71,7 @@ class Recorder:
     def add_frames(self, frames: list[bytes]) -> None:
         """A helper's."""
         self._helpers_frames += frames
+        self._helped |= {head.key.seat: head.key.number + 1 for head in map(log.head, frames)}
 
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
@@ -100,6 +102,7 @@ class Recorder:
         if self._rounds >= self._tape_end:
             segment.tapes = []
         segment.rounds = self._rounds = rounds
+        segment.helped = self._helped
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]
         frame = log.encode(self._run, segment, self._plant_sizes)

@@ -190,7 +190,7 @@ def _converted(logs: Logs, planned: Scenario, restarts: list[Gone]) -> History:
     own = [tracks[tuple(hosts)] for hosts in sharing.values()]
     for number, (name, track) in enumerate(zip(sharing, own, strict=True)):
         track.rounds = info.island_rounds.get(name, info.rounds_run)
-        if planned.disk_budget_gb and (spans := track.thinned(number)):
+        if spans := track.thinned.get(number):
             info.thinned[name] = spans
     return _Converted(
         planned=planned,

@@ -1,18 +1,18 @@
 """Where a run ends if not every host had the order to stop."""
 
 import pytest
-from gather_rigs import SCENARIO, holdings, host
-from log_rigs import gathered, image, injected, life, pair, rows, save
+from gather_rigs import SCENARIO, holdings
+from log_rigs import image, pair, rows
+from old_log_rigs import gathered, host, injected, life, save
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
-from gridsieve.gathering.history import History
-from gridsieve.gathering.outlines import Outlines
+from gridsieve.legacy.hostlogs.segment import Segment
 from gridsieve.records import log
 from gridsieve.records.info import Cell, Pace
 from gridsieve.records.observations import Broken, DiskFound
-from gridsieve.records.segment import Segment, SegmentKey
+from gridsieve.records.segment import SegmentKey
 
 
 @pytest.mark.parametrize("again", [range(30, 100), range(70, 100)], ids=["before", "after"])
@@ -161,8 +161,7 @@ def test_nor_did_one_that_was_ahead_of_a_cell_that_ran_on(tmp_path, end):
     behind[0].paces = [Pace(10, 14.0, 1.0)]
     for first in behind[0], ahead[0]:
         first.start.cells = [Cell([0], waited=True), Cell([1], waited=True)]
-    history = History(Outlines.of(log.index([save(tmp_path, behind + ahead)]).values()))
-    assert history.info(endless).asked_to_stop == (end is not None)
+    assert gathered(tmp_path, behind + ahead).asked_to_stop == (end is not None)
 
 
 @pytest.mark.parametrize("end", ["asked", None])

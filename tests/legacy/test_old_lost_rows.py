@@ -1,17 +1,19 @@
 """Rows that a host ran and that no log has are named, and no promise that needs them is held."""
 
 import pytest
-from log_rigs import gathered, image, injected, life, pair, put_store, rows, save
+from log_rigs import image, pair, put_store, rows
+from old_log_rigs import gathered, injected, life, save
 
 from gridsieve import api, judge
 from gridsieve.commission import keying
 from gridsieve.gathering.gather import gather
 from gridsieve.judge.hosts import maybe_hijacked
+from gridsieve.legacy.hostlogs.segment import AFTER_THE_END, Segment
 from gridsieve.records import log, store
 from gridsieve.records.info import Gone, HostRecord, RunInfo
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import MissedBeats, OrderPosted
-from gridsieve.records.segment import AFTER_THE_END, Segment, SegmentKey
+from gridsieve.records.segment import SegmentKey
 
 SCENARIO = pair(rounds=1000)
 WORDS = "host 1 (h1) ran from round {} until {}, and no log here has all of those rows"

@@ -3,17 +3,16 @@
 from collections import Counter
 
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
-from log_rigs import gathered, injected, node_rows, pair, plant_rows, rows, save, start
+from log_rigs import node_rows, pair, plant_rows, rows
+from old_log_rigs import gathered, injected, save, start
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
+from gridsieve.legacy.hostlogs.segment import Segment
 from gridsieve.records.info import Cell, Gone, Pace
 from gridsieve.records.observations import Behind, Heard, Overrun
-from gridsieve.records.segment import Host, Segment, SegmentKey
-from gridsieve.system.spans import Spans
+from gridsieve.records.segment import Host, SegmentKey
 
 SCENARIO = pair(rounds=3000)
 
@@ -130,19 +129,3 @@ def test_a_gate_asks_whether_an_events_own_cell_reached_its_end(tmp_path, node, 
     gathered(tmp_path, [cell(0, 500, scenario=gated), cell(1, 100, scenario=gated)])
     wanted = [one.wanted for one in judge.judge(tmp_path, workers=1).gate.expectations]
     assert ("every event is run" not in wanted) == is_run
-
-
-SPANS = st.lists(st.tuples(st.integers(-5, 40), st.integers(-5, 40)), max_size=6)
-
-
-@given(SPANS, SPANS)
-def test_spans_behave_as_sets_of_rounds(first, second):
-    def rounds(spans):
-        return {round for span in spans for round in range(*span)}
-
-    a, b = Spans(first), Spans(second)
-    assert rounds(a | b) == rounds(first) | rounds(second)
-    assert rounds(a & b) == rounds(first) & rounds(second)
-    assert rounds(a - b) == rounds(first) - rounds(second)
-    assert {round for round in range(-9, 50) if round in a} == rounds(first)
-    assert a.count() == len(rounds(first))

@@ -3,14 +3,16 @@
 import pyarrow.parquet as pq
 import pytest
 from gather_rigs import flip
-from log_rigs import gathered, injected, life, pair, rows, save
+from log_rigs import pair, rows
+from old_log_rigs import gathered, injected, life, save, save_event
 
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.gather import gather
-from gridsieve.records import log, orders, raw
+from gridsieve.legacy.hostlogs.run import EVENTS
+from gridsieve.legacy.hostlogs.segment import EventName, Numbered
+from gridsieve.records import log, raw
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import OrderPosted, OrdersRead
-from gridsieve.records.orders import Copy, EventName, Numbered
 from gridsieve.scenario.model import Event
 
 SCENARIO, RUN = pair(), log.run_id("a run").hex()
@@ -63,13 +65,13 @@ def test_hosts_that_had_two_events_in_either_order_give_one_record(tmp_path):
 def test_an_event_that_only_a_disk_has_is_listed_and_kept(tmp_path, damage):
     own, part = tmp_path / "own", save(tmp_path / "part", life(SCENARIO, 1, range(25), hosts=2))
     events = [Event(at=at, do="reinstate", nodes=["isle/a"]) for at in (60, 70)]
-    orders.append(part, "other" if damage == "another run" else RUN, [Copy(injected(events[0]))])
-    path = part / raw.FOLDER / orders.FILE_NAME
+    save_event(part, "other" if damage == "another run" else RUN, injected(events[0]))
+    path = part / raw.FOLDER / EVENTS
     if damage == "torn":
         path.write_bytes(path.read_bytes()[:-7])
     if damage == "flipped":
         flip(path, -3)
-    orders.append(part, RUN, [Copy(injected(events[1], 2))])
+    save_event(part, RUN, injected(events[1], 2))
     gathered(own, life(SCENARIO, 0, range(100), hosts=2, end=None), part)
     assert listed(own) == events[damage != "none" :]
     gather(own, sync=False)
@@ -137,7 +139,7 @@ def test_an_event_that_was_over_when_each_of_two_hosts_had_it_is_not_listed(tmp_
     obey(second[1], 0, trip, 40)
     first[1].observations.append(OrdersRead(read, "isle", 0))
     first[2].withdrawn = [trip.id]
-    orders.append(tmp_path, RUN, [Copy(trip)])
+    save_event(tmp_path, RUN, trip)
     gathered(tmp_path, first + second)
     assert listed(tmp_path) == ([trip.event] if read == 34 else [])
 
