@@ -7,7 +7,9 @@ from follow_rigs import Host, concluded
 from log_rigs import (
     RUN,
     Book,
+    gathered,
     image,
+    life,
     node_rows,
     pair,
     plant_rows,
@@ -30,7 +32,8 @@ from gridsieve.gathering.conclusion import Conclusion, Outcome
 from gridsieve.gathering.gather import gather
 from gridsieve.ledger import entries
 from gridsieve.records import log, raw, segment
-from gridsieve.records.observations import Broken
+from gridsieve.records.info import Pace
+from gridsieve.records.observations import Broken, MissedBeats, OrderPosted
 from gridsieve.records.payload import Payload
 from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import manifest, sizes
@@ -38,9 +41,10 @@ from gridsieve.runfolder import manifest, sizes
 ISLANDS = ["isle", "reef"]
 
 
-def own_island(plan, number, rounds, end="finished", host=None):
+def own_island(plan, number, rounds, end="finished", host=None, started_unix=1000.0):
     """The frames of a host that runs one whole island, with a mark in the first."""
     begun = start(plan, first_round=rounds.start)
+    begun.started_unix = started_unix
     island, begun.epochs = plan.islands[number], {number: int(rounds.start > 0)}
     begun.hosts = [
         segment.Host(f"h{number if host is None else host}", island.nodes, [island.name])
@@ -195,3 +199,55 @@ def test_logs_that_are_here_need_no_more_room(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     fit_to_disk(fleet.out, fleet.plan, info, verdicts, pytest.fail)
     assert verdicts.islands is None
+
+
+@pytest.mark.parametrize(
+    ("fault", "words"),
+    [
+        ("hosts = ['h1']; at = 500; until = 1500", ["pause of h1 from round 500 until 1100"]),
+        (
+            "hosts = ['h0']; at_unix = 1014; until_unix = 1016; slack_s = 0",
+            ["pause of h0 from round 1400 until 1600", "pause of h0 from round 1100 until 1300"],
+        ),
+        ("hosts = [1]; at = 1200; until = 1500", ["pause of h1: no round was run there meanwhile"]),
+    ],
+)
+def test_an_outside_fault_strikes_what_its_host_ran_at_the_time(tmp_path, fault, words):
+    """The island of host 1 stands still for 3 s, and then goes on on host 0."""
+    fleet = Fleet(tmp_path, 2000).run((2000, "finished"), (1100, None))
+    later = own_island(fleet.plan, 1, range(1100, 2000), host=0, started_unix=1003.0)
+    fleet.first.append(*fleet.second.frames, *later)
+    gather(fleet.out, sync=False)
+    (told := tmp_path / "told.toml").write_text(
+        f"[[fault]]; do = 'pause'; {fault}".replace("; ", "\n")
+    )
+    assert judge.judge(fleet.out, outside=told).outside_faults == words
+
+
+def test_the_lag_of_an_earlier_epoch_still_counts(tmp_path):
+    plan = pair(rounds=1000)
+    before, after = life(plan, 0, range(500), end=None), life(plan, 0, range(500, 1000))
+    before[0].paces = [Pace(0, 0.0, 3.0)]
+    for first in before[0], after[0]:
+        first.start.waited, first.start.started_unix = True, 1000.0
+    info = gathered(tmp_path, before + after)
+    assert (info.slowdown, info.paces[-1], info.started_unix) == (2.0, Pace(500, 15.0, 1.0), None)
+
+
+@pytest.mark.parametrize(("died", "is_named"), [(620, False), (None, True)])
+def test_a_helper_that_was_heard_long_after_its_last_rows_leaves_the_run_open(
+    tmp_path, died, is_named
+):
+    plan = pair(rounds=1000)
+    owner = life(plan, 0, range(1000), hosts=2)
+    owner[-1].observations = [MissedBeats(died, 1000, 1)] if died else []
+    with_stores(owner[-1], (0, 0, image(999)), (1, 0, image(999)))
+    gathered(tmp_path, owner + life(plan, 1, range(600), hosts=2, end=None))
+    assert {row[:2] for row in rows(tmp_path, "faults") if row[4] == "lost"} == {(600, None)}
+    assert ("h1 ran from round 600" in str(judge.judge(tmp_path).inconclusive)) == is_named
+
+
+def test_an_event_that_the_ledger_here_lacks_proves_nothing_from_its_round_on(tmp_path):
+    segments = life(pair(), 0, range(100))
+    segments[2].observations = [OrderPosted(60, 0, 0)]
+    assert gathered(tmp_path, segments).unlisted_round == 60
