@@ -5,6 +5,7 @@ import signal
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import psutil
@@ -15,6 +16,7 @@ from processes import alive
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
+from gridsieve.engine.live.dispatcher import LEAD_ROUNDS
 from gridsieve.errors import InputError
 from gridsieve.records import store
 from gridsieve.records.mirror import read_ledger
@@ -324,10 +326,11 @@ def test_a_lie_is_judged_though_its_hijack_had_not_reached_the_neighbors_host(th
 
 
 def test_host_0_on_its_own_disk_injects_at_once_without_a_lost_host(three, part):
-    first, _, third = three(0, "")
+    """Without a shared store, that would be two failures at once."""
+    first, _, third = three(0, "", "--store", "shared")
     third.kill(first)
     first.kill()
-    first = part(0, 3, *PACE)
+    first = part(0, 3, *PACE, "--store", "shared")
     first.says("started")
     assert operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1}).number == 0
 
@@ -359,7 +362,7 @@ def test_a_wiped_host_goes_on_from_a_log_that_one_other_disk_has(three, part):
     assert went_on_from(first, "isle-1") >= killed - 50
 
 
-def test_the_log_of_a_host_that_stays_away_outlasts_the_next_loss(three):
+def test_the_log_of_a_host_that_stays_away_outlasts_the_next_loss(three, start):
     first, second, third = three(0, "", "--wait", 9)
     first.reach(150)
     killed = second.kill(first)
@@ -367,19 +370,22 @@ def test_the_log_of_a_host_that_stays_away_outlasts_the_next_loss(three):
     first.says("takes over isle-1")
     third.kill(first)
     shutil.rmtree(third.out)
-    first.settled()
+    first.kill()
+    start(first.out.name, verb=["gather"]).ends(0, 3)
     assert len(first.rounds_of("isle-1/0")) >= killed - 60
 
 
-def test_a_host_that_is_frozen_over_a_stop_does_not_lengthen_the_run(three):
+def test_a_host_that_is_frozen_over_a_stop_ends_as_it_thaws_and_holds_up_no_other(three):
     first, second, third = three(0, "")
     third.signal_all(signal.SIGSTOP)
     end = operator.stop(first.out)
     first.reach(end + 50)
     third.signal_all(signal.SIGCONT)
+    thawed = first.round()
     for command in (first, second, third):
         command.ends(0)
-    assert first.summary["rounds_run"] == end and not first.faults("lost")
+    ends = [max(first.rounds_of(f"isle-{number}/0")) + 1 for number in range(3)]
+    assert ends[:2] == [end, end] and ends[2] <= thawed + LEAD_ROUNDS and not first.faults("lost")
 
 
 def test_strict_time_is_told_the_slowdown_that_the_way_to_a_plant_needs(part, write, tmp_path):
@@ -421,9 +427,10 @@ def test_a_plug_in_may_print_after_host_0_has_died(start, write, tmp_path):
         wait_for(lambda: run.logged(1) > later or not alive(far))
         assert run.logged(1) > later
     finally:
-        for process in alive(far):
-            process.terminate()
-        wait_for(lambda: not alive(far))
+        family = [*far, *(one for part in alive(far) for one in part.children(recursive=True))]
+        for process in family:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 def test_hosts_that_are_all_told_to_end_leave_logs_without_a_hole(three, start):

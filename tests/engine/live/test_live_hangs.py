@@ -122,7 +122,7 @@ def test_the_verdict_says_that_a_policy_may_have_hung_as_its_node_was_lost(
     code = policy(tmp_path / "mine.py", B, 245, f"{KILLS[lost]}; {rest}")
     first, _ = (part(index, 2, "--wait", 9, *code) for index in range(2))
     if lost == "host":
-        first.ends_contested()
+        first.ends(3)
     done = first.settled() if lost == "host" else first
     done.ends(0)
     assert any("A hang of its policy" in note for note in done.summary["notes"])
