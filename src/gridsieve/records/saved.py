@@ -1,7 +1,7 @@
 """What an island goes on from after a takeover: its controllers' stores and its plant's state.
 
 Each segment has what has changed in the rounds that it counts, and a checkpoint has all of it.
-Nothing of a later round is in either, since that round may turn out to be void.
+The writes of later rounds are kept apart, since those may turn out to be void.
 """
 
 from collections import defaultdict, deque
@@ -35,6 +35,9 @@ class IslandState:
             self._write(place, pages)
         self._early |= saved.early
         self.prolonged = {one.event: one for one in saved.prolonged}
+        self._ahead.clear()
+        for seen in saved.ahead:
+            self.expect(seen)
         if saved.snapshot is not None:
             self.snapshot = saved.snapshot
         self.snapshot_round = saved.snapshot_round
@@ -65,23 +68,25 @@ class IslandState:
                     self.snapshot = changes.snapshot = seen.data
                     self.snapshot_round = seen.round
         self.prolonged = {at: one for at, one in self.prolonged.items() if one.until > rounds}
-        changes.snapshot_round, changes.prolonged = self.snapshot_round, [*self.prolonged.values()]
         self._forget_rows(rounds)
-        return changes
+        return self._with_the_rest(changes)
 
     def go_on_from(self, first: int) -> None:
-        """The rows of this round and of later ones are void."""
+        """The rows and writes of this round and of later ones are void."""
         self._rows = {round: row for round, row in self._rows.items() if round < first}
         self._forget_rows(first)
+        for place, ahead in self._ahead.items():
+            for seen in ahead:
+                if isinstance(seen, Stored) and seen.round < first:
+                    self._store(place, seen, Saved(self.number))
+        self._ahead.clear()
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
         pages = {place: dict(own) for place, own in self._stores.items()}
-        rows = [Rows(self.number, PLANT, round, row) for round, row in sorted(self._rows.items())]
         whole = Saved(self.number, True, pages, dict(self._early), self.snapshot)
-        whole.snapshot_round, whole.prolonged = self.snapshot_round, [*self.prolonged.values()]
-        whole.rows = rows
-        return whole
+        whole.rows = self.plant_rows(NEVER)
+        return self._with_the_rest(whole)
 
     def plant_rows(self, rounds: int) -> list[Rows]:
         """Those before that round that a restart needs."""
@@ -97,6 +102,14 @@ class IslandState:
 
     def replace(self, place: int, image: bytes) -> None:
         self._stores[place] = pages_of(image)
+        self._ahead.pop(place, None)
+
+    def _with_the_rest(self, saved: Saved) -> Saved:
+        """What each segment repeats."""
+        saved.snapshot_round, saved.prolonged = self.snapshot_round, [*self.prolonged.values()]
+        ahead = (seen for own in self._ahead.values() for seen in own)
+        saved.ahead = [seen for seen in ahead if isinstance(seen, Stored)]
+        return saved
 
     def _forget_rows(self, rounds: int) -> None:
         """A plant goes on from its snapshot's row, or from the last one that counts."""

@@ -131,6 +131,13 @@ def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path
     assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
 
 
+def test_a_helpers_store_keeps_up_with_the_rows_that_its_owners_disk_makes_count(tmp_path):
+    old = Epoch(tmp_path / "helper").run(2, writes=1.0)
+    (own := Drive.real(tmp_path, ISLAND.nodes[0], tmp_path / "0", "run").mount()).write(46, 1.0, [])
+    own.sync()
+    assert old.taken_over(tmp_path, own_disk=True).images == {47: old.images[47]}
+
+
 def test_a_store_that_its_own_disk_has_lost_comes_from_the_log(tmp_path):
     old = Epoch(tmp_path).run(4)
     (tmp_path / "state" / NODE / store.FILE_NAME).unlink()

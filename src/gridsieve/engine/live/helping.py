@@ -85,6 +85,8 @@ class Share(Thread):
         for saved in self._stores:
             states[saved.island].add(saved)
         restoring.put_back(part.folder, part.scenario, states.values())
+        if first:
+            self._recorder.add(*restoring.found(part.scenario, states.values(), first))
         try:
             self._run_rounds(exits)
         except MachineError:

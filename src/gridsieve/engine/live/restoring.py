@@ -52,10 +52,9 @@ def restore(
     put_back(folder, scenario, states.values())
     if not first:
         return Restored(first, since, states, [], None)
-    found = [seen for state in states.values() for seen in _found(scenario, state, first)]
     left_off = {number: _left_off(scenario, state, first) for number, state in states.items()}
     with_rows = {number: one for number, one in left_off.items() if one.rows}
-    return Restored(first, since, states, [DiskFound(first, "keep"), *found], with_rows)
+    return Restored(first, since, states, [*found(scenario, states.values(), first)], with_rows)
 
 
 def put_back(folder: Path, scenario: Scenario, states: Iterable[IslandState]) -> None:
@@ -74,6 +73,16 @@ def put_back(folder: Path, scenario: Scenario, states: Iterable[IslandState]) ->
                     changed.append(path.relative_to(folder).as_posix())
     if changed:
         folders.sync_all(folder, with_folders(changed))
+
+
+def found(scenario: Scenario, states: Iterable[IslandState], first: int) -> Iterator[Observation]:
+    """What the stores hold as an epoch after the first begins."""
+    yield DiskFound(first, "keep")
+    for state in states:
+        nodes = scenario.islands[state.number].nodes
+        for place, image in sorted(state.images().items()):
+            held = store.parse(image)
+            yield StoreFound(first, nodes[place], held.setpoint, len(held.notices), held.damaged)
 
 
 def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payloads) -> None:
@@ -105,13 +114,6 @@ def _keep_newer(folder: Path, scenario: Scenario, state: IslandState) -> Iterato
         if (round, sequence) > store.last_write(logged.get(place, b"")) and not is_new:
             state.replace(place, image)
             yield round + 1
-
-
-def _found(scenario: Scenario, state: IslandState, first: int) -> Iterator[StoreFound]:
-    nodes = scenario.islands[state.number].nodes
-    for place, image in sorted(state.images().items()):
-        held = store.parse(image)
-        yield StoreFound(first, nodes[place], held.setpoint, len(held.notices), held.damaged)
 
 
 def _left_off(scenario: Scenario, state: IslandState, first: int) -> LeftOff:
