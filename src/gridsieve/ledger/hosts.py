@@ -15,7 +15,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import MachineError
 from gridsieve.ledger.registers import (
     Accept,
     Ballot,
@@ -109,7 +109,7 @@ class HostsStore(Store):
 
     async def get(self, name: Name) -> bytes | None:
         if self._failure is not None:  # the others may need its vote, so it must not linger
-            raise SimulatorError(f"this host can no longer vote: {self._failure}")
+            raise MachineError(f"this host can no longer vote: {self._failure}")
         value = await self._find(name)
         return None if value is None else await self._note(name, value)
 

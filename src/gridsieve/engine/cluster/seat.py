@@ -28,7 +28,7 @@ from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
 from gridsieve.engine.cluster.parting import Parting
 from gridsieve.engine.cluster.stores import kind_of_store, open_store
-from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.errors import InputError, MachineError, Superseded
 from gridsieve.ledger.entries import Order, Segment, Start, Verdict
 from gridsieve.ledger.log import Report, is_ended, read_segment
 from gridsieve.ledger.member import Duty, Member, Settings, read
@@ -95,7 +95,7 @@ class Seat:
         self._joining: Joining | None = None
         self._running: Job[None] | None = None
         self._fetches: list[Job[None]] = []
-        self._ended: set[tuple[int, int]] = set()  # the islands and epochs that it has reported so
+        self.run_out: set[tuple[int, int]] = set()  # islands and epochs with no rounds left here
 
     @property
     def has_joined(self) -> bool:
@@ -233,7 +233,6 @@ class Seat:
 
     def cut(self, payload: bytes, reports: Iterable[Report] = ()) -> int:
         told = list(reports)
-        self._ended.update((one.island, one.epoch) for one in told if one.state != "running")
         self.has_run = self.has_run or any(one.rounds for one in told)
         return self._on_loop(self.member.log.cut, payload, told)
 
@@ -425,7 +424,7 @@ class Seat:
             if writer.host == host_key(self.index):
                 first_joins.setdefault(writer.join.voter.start, writer.joined)
         if self._me.start in first_joins and [*first_joins][-1] != self._me.start:
-            raise SimulatorError(f"another machine has replaced this one as host {self.index}")
+            raise MachineError(f"another machine has replaced this one as host {self.index}")
 
     async def _take_part(self) -> None:
         async with Tasks() as tasks:
@@ -445,14 +444,14 @@ class Seat:
             silent_s = silent_s + tick_s if member.log.confirmed == confirmed else 0.0
             if silent_s >= 2 * self.silence_s and not await self._has_rounds_left():
                 why = self.contacts.explain(member.trouble or TimeoutError("timed out"))
-                raise SimulatorError(
+                raise MachineError(
                     f"the run cannot go on: {why}. Nothing is lost: the same command goes on with "
                     "it, and `gridsieve gather` judges what there is"
                 )
 
     async def _has_rounds_left(self) -> bool:
         own = ((island, duty.epoch) for island, duty in self.member.duties().items())
-        if not self._ended.issuperset(own):
+        if not self.run_out.issuperset(own):
             return True
         helped = (self._ledger.islands[one] for one in self._ledger.writers[self.writer].helps)
         for owner in {island.owner for island in helped if island.owner}:
