@@ -45,7 +45,7 @@ async def opened(spec, ledger):
             listener = exits.enter_context(socket.create_server((address, int(port))))
             me = Voter(host, disk.id, writer)
             store = HostsStore(me, spec["hosts"], ledger, disk, network)
-            tasks = [transport.serve(listener, SECRET, store.answer, _echo), _repair(store)]
+            tasks = [transport.serve(listener, SECRET, store.answer, _echo, set()), _repair(store)]
             tasks = [asyncio.create_task(one) for one in tasks]
             try:
                 yield store, me

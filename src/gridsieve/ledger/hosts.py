@@ -133,6 +133,15 @@ class HostsStore(Store):
 
         await asyncio.gather(*(work() for _ in range(KEEPERS)))
 
+    def needs(self, host: str) -> bool:
+        """Whether this host has yet to move its log's votes, or copy logs, before that one goes."""
+        for writer in self._ledger.on_host(self._me.host):
+            voters = self._newest.get(writer.id, (0, writer.join.keepers))[1]
+            if host in (one.host for one in voters) and voters != self._keepers(writer.id):
+                return True
+        ends = ((log, self._ledger.writers[log].end or 0) for log in self._logs_to_keep())
+        return any(self._copied.get(log, 0) < end for log, end in ends)
+
     async def close(self) -> None:
         for task in self._asking:
             task.cancel()

@@ -11,7 +11,7 @@ from typing import TypeVar
 from msgspec import DecodeError, Struct, msgpack
 
 from gridsieve.ledger.registers import Reply, Request
-from gridsieve.system.channel import ByteChannel, within
+from gridsieve.system.channel import ByteChannel, WrongSecret, within
 
 TIMEOUT_S = 3.0  # without a byte
 _IDLE_S = 20.0  # a client keeps a connection for so long, and a server for twice that
@@ -35,13 +35,14 @@ _ANSWER: msgpack.Decoder[tuple[bytes] | str] = msgpack.Decoder(tuple[bytes] | st
 class TcpNetwork:
     """A request may arrive twice."""
 
-    def __init__(self, secret: bytes, locate: Locate) -> None:
+    def __init__(self, secret: bytes, locate: Locate, name: Callable[[str], str] = str) -> None:
+        """A connection serves for as long as its host has the same ``name``."""
         self.troubles: dict[str, OSError] = {}  # by host: why its last answer did not come
-        self._secret, self._locate = secret, locate
+        self._secret, self._locate, self._name = secret, locate, name
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_CONNECTIONS)
         )
-        self._idle: dict[ByteChannel, tuple[str, float]] = {}  # its host, and since when
+        self._idle: dict[ByteChannel, tuple[str, float]] = {}  # its host's name, and since when
 
     async def ask(self, host: str, request: Request) -> Reply:
         return _decode(await self._send(host, request, TIMEOUT_S), _REPLY)
@@ -67,12 +68,12 @@ class TcpNetwork:
             self._turns[host].release()
 
     def _take_idle(self, host: str) -> ByteChannel | None:
-        newest = None
-        for channel, (its_host, since) in list(self._idle.items()):
+        newest, name = None, self._name(host)
+        for channel, (its_name, since) in list(self._idle.items()):
             if time.monotonic() > since + _IDLE_S:
                 del self._idle[channel]
                 channel.close()
-            elif its_host == host:
+            elif its_name == name:
                 newest = channel
         if newest is not None:
             del self._idle[newest]
@@ -93,14 +94,14 @@ class TcpNetwork:
     async def _exchange(
         self, host: str, channel: ByteChannel, request: Request | Call, timeout_s: float
     ) -> bytes:
-        channel.timeout_s = timeout_s
+        channel.timeout_s, name = timeout_s, self._name(host)
         try:
             await channel.send_bytes(msgpack.encode(request))
             reply = await channel.receive_bytes()
         except BaseException:
             channel.close()
             raise
-        self._idle[channel] = host, time.monotonic()
+        self._idle[channel] = name, time.monotonic()
         self.troubles.pop(host, None)
         return reply
 
@@ -110,8 +111,9 @@ async def serve(
     secret: bytes,
     vote: Callable[[Request], Awaitable[Reply]],
     take_call: Callable[[Call], Awaitable[bytes]],
+    strangers: set[str],
 ) -> None:
-    """Until it is cancelled. Nothing is read from anybody who has not proved the secret."""
+    """Until it is cancelled. Nothing is read from ``strangers``, who do not know the secret."""
 
     async def answer(request: Request | Call) -> Reply | tuple[bytes] | str:
         try:
@@ -119,10 +121,14 @@ async def serve(
         except Exception as error:  # it is the caller's to deal with, and this host goes on
             return str(error) or repr(error)
 
-    async def converse(connection: socket.socket) -> None:
+    async def converse(connection: socket.socket, address: str) -> None:
         with closing(connection), suppress(OSError):
             channel = ByteChannel(connection, TIMEOUT_S)
-            await channel.shake_hands(secret, client=False)
+            try:
+                await channel.shake_hands(secret, client=False)
+            except WrongSecret:
+                strangers.add(address)
+                raise
             channel.timeout_s = 2 * _IDLE_S
             while True:
                 reply = await answer(_decode(await channel.receive_bytes(), _REQUEST))
@@ -132,7 +138,8 @@ async def serve(
     async with asyncio.TaskGroup() as tasks:
         while True:
             try:
-                tasks.create_task(converse(listener.accept()[0]))
+                connection, (address, _) = listener.accept()
+                tasks.create_task(converse(connection, address))
             except BlockingIOError:
                 await _readable(listener)
             except OSError:  # such as for want of descriptors, until idle ones are closed

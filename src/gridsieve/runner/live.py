@@ -96,8 +96,8 @@ def _without_a_trace(seat: Seat) -> Iterator[None]:
     try:
         yield
     except BaseException as error:
-        is_refused = isinstance(error, InputError) and seat.alone and not seat.has_run
-        if is_refused or not seat.has_joined:
+        is_refused = seat.is_refused or (seat.alone and not seat.has_run)
+        if not seat.has_joined or (is_refused and isinstance(error, InputError)):
             for name in (FOLDER, "state"):
                 shutil.rmtree(seat.folder / name, ignore_errors=True)
         raise
@@ -141,8 +141,10 @@ def _finish(
         return
     if not seat.hosts.is_guest:
         _make_folder(scenario, seat, verdicts, note)
-    elif seat.stand_by():
+    elif (maker := seat.stand_by()) is None:
         _stand_in(scenario, seat, verdicts, note)
+    elif maker:
+        note(f"{seat.contacts.label(maker)} has given the verdict, and has the run folder")
     if seat.hosts.is_guest:
         parts.Label(Out.of(seat.given_out), is_dismissed=True).save(seat.folder)
 

@@ -7,7 +7,7 @@ import asyncio
 import signal
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import AsyncExitStack, ExitStack, closing, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from gridsieve.engine.cluster import parts
-from gridsieve.engine.cluster.contacts import Contacts, host_key, words
+from gridsieve.engine.cluster.contacts import YES, Contacts, host_key, words
 from gridsieve.engine.cluster.holdings import AT_WORK, FILE, FILES, PEEK, REGISTERS, RUN, Holdings
 from gridsieve.engine.cluster.hosts import START_S, Hosts
 from gridsieve.engine.cluster.loop import Loop, each
@@ -120,9 +120,9 @@ def on_hosts(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
                     loop.run(_copy_part(contacts, index, out / f"host-{index}", run))
             except ConnectionError as error:
                 note(f"{hosts.label(index)}: {words(error)}")
-        if found.ledger.verdict is None and loop.run(_any_says(contacts, having, AT_WORK)):
+        if found.ledger.verdict is None and loop.run(contacts.any_says(having, AT_WORK)):
             note("the run is still going on, so this waits for its end")
-            while found.ledger.verdict is None and loop.run(_any_says(contacts, having, AT_WORK)):
+            while found.ledger.verdict is None and loop.run(contacts.any_says(having, AT_WORK)):
                 time.sleep(5 * _LOOK_S)
                 loop.run(read(store, found.ledger))
             loop.run(read(store, found.ledger))
@@ -181,19 +181,8 @@ def _stay_for_others(
     loop: Loop, contacts: Contacts, hosts: Hosts, error: object, *_: object
 ) -> None:
     del contacts.handlers[_COLLECTING]
-    while error is None and loop.run(_any_says(contacts, hosts.others, _COLLECTING)):
+    while error is None and loop.run(contacts.any_says(hosts.others, _COLLECTING)):
         time.sleep(_LOOK_S)
-
-
-async def _any_says(contacts: Contacts, indexes: list[int], topic: str) -> bool:
-    answers = []
-
-    async def ask(index: int) -> None:
-        with suppress(OSError):
-            answers.append(await contacts.call(index, Call(topic, b"")))
-
-    await each(indexes, ask)
-    return any(answers)
 
 
 async def _peek(contacts: Contacts, index: int, ledger: Ledger, name: Name) -> Held | None:
@@ -221,4 +210,4 @@ async def _copy_part(contacts: Contacts, index: int, into: Path, run: str) -> No
 
 
 async def _yes(_: bytes) -> bytes:
-    return b"yes"
+    return YES

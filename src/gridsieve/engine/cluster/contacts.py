@@ -4,18 +4,20 @@ import asyncio
 import errno
 import socket
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.loop import Tasks
+from gridsieve.engine.cluster.loop import Tasks, each
 from gridsieve.errors import InputError
 from gridsieve.ledger import transport
 from gridsieve.ledger.registers import Reply, Request
-from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.state import Ledger, Writer
 from gridsieve.ledger.store import NoMajority
 from gridsieve.ledger.transport import Call, TcpNetwork
 
 PING = "ping"  # the topic that every host serves
+
+YES, NO = b"yes", b""
 
 Handler = Callable[[bytes], Awaitable[bytes]]
 
@@ -29,10 +31,13 @@ class Contacts:
     def __init__(self, hosts: Hosts, secret: bytes, ledger: Ledger) -> None:
         self.handlers: dict[str, Handler] = {PING: _echo}  # by topic
         self.vote: Callable[[Request], Awaitable[Reply]] | None = None
+        self.strangers: set[str] = set()  # the addresses of callers with another secret
         self.writer = ""  # that is here now
         self.joined_at: int | None = None  # the entry from which on the ledger names new machines
         # Two pools of connections, so that no vote waits for a slow call.
-        self.votes, self.calls = (TcpNetwork(secret, self._locate) for _ in range(2))
+        self.votes, self.calls = (
+            TcpNetwork(secret, self._locate, self._start_of) for _ in range(2)
+        )
         self._hosts, self._secret, self._ledger = hosts, secret, ledger
 
     async def listen(self, exits: AsyncExitStack, address: str) -> None:
@@ -47,18 +52,28 @@ class Contacts:
         exits.enter_context(closing(self.votes))
         exits.enter_context(closing(self.calls))
         tasks = await exits.enter_async_context(Tasks())
-        tasks.start(transport.serve(listener, self._secret, self._vote, self._take))
+        tasks.start(transport.serve(listener, self._secret, self._vote, self._take, self.strangers))
 
     async def call(self, index: int, call: Call, timeout_s: float = transport.TIMEOUT_S) -> bytes:
         if index == self._hosts.here:
             return await self._take(call)
         return await self.calls.call(host_key(index), call, timeout_s)
 
+    async def any_says(self, indexes: list[int], topic: str, body: bytes = b"") -> bool:
+        """Whether any of these hosts gives an answer that is not empty."""
+        answers = []
+
+        async def ask(index: int) -> None:
+            with suppress(OSError):
+                answers.append(await self.call(index, Call(topic, body)))
+
+        await each(indexes, ask)
+        return any(answers)
+
     def name_of(self, index: int) -> str:
         """As in ``--hosts``, unless another machine has come in under that index since."""
         listed = self._hosts.names[index : index + 1]
-        starts = self._ledger.on_host(host_key(index))
-        if latest := max(starts, key=lambda writer: writer.joined, default=None):
+        if latest := self._latest(host_key(index)):
             is_newer = self.joined_at is not None and latest.joined > self.joined_at
             if is_newer or not listed:
                 return latest.name
@@ -88,6 +103,14 @@ class Contacts:
         if (handler := self.handlers.get(call.topic)) is None:
             raise ConnectionError("it is not ready for this")
         return await handler(call.body)
+
+    def _start_of(self, host: str) -> str:
+        """A machine that was replaced may still answer on an old connection."""
+        latest = self._latest(host)
+        return f"{host} {latest.join.voter.start if latest else ''}"
+
+    def _latest(self, host: str) -> Writer | None:
+        return max(self._ledger.on_host(host), key=lambda writer: writer.joined, default=None)
 
     async def _locate(self, host: str) -> tuple[str, int]:
         """Anew for each connection, since a name may lead to a replacement by now."""

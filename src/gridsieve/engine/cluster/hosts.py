@@ -19,6 +19,7 @@ from gridsieve.runfolder import names
 from gridsieve.system.folders import DRAFT
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
+SECRET_ADVICE = f"Give all hosts the same --secret-file, or the same {SECRET_VARIABLE}"
 SHORTEST_SECRET = 16
 MOST_HOSTS = 1024
 # What --wait stands for, unless it is given:

@@ -10,7 +10,7 @@ from msgspec import json, msgpack
 
 from gridsieve.engine.cluster import terms
 from gridsieve.engine.cluster.contacts import Contacts, words
-from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.hosts import SECRET_ADVICE, Hosts
 from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.ledger.entries import Start
@@ -70,7 +70,7 @@ class Joining:
     def _failure(self, error: OSError) -> Exception:
         for host, trouble in self.contacts.votes.troubles.items():
             if isinstance(trouble, WrongSecret) and not self._came:
-                return InputError(f"{self.contacts.label(int(host))}: {trouble}")
+                return InputError(f"{self.contacts.label(int(host))}: {trouble}. {SECRET_ADVICE}")
         if isinstance(error, _Absent):
             return SimulatorError(f"roll call: {error}")
         return SimulatorError(f"{self.place} cannot be used: {self.contacts.explain(error)}")
@@ -110,14 +110,17 @@ class Joining:
             for host in missing[:_SHOWN]
             if host in self._turned_away
         )
-        return f"no answer from {names}{more} in {self.wait_s:g} s{''.join(causes)}"
+        stranger = (
+            ". A caller with another secret was turned away" if self.contacts.strangers else ""
+        )
+        return f"no answer from {names}{more} in {self.wait_s:g} s{''.join(causes)}{stranger}"
 
     async def _call_host_0(self) -> None:
         label, call = self.hosts.label(0), Call(ROLL, msgpack.encode(self._card()))
         try:
             answer = await self.contacts.call(0, call)
         except WrongSecret as error:
-            raise InputError(f"{label}: {error}") from None
+            raise InputError(f"{label}: {error}. {SECRET_ADVICE}") from None
         except OSError as error:
             if self._is_called and isinstance(error, ConnectionRefusedError):
                 raise SimulatorError(f"roll call: {label} has given up") from None

@@ -7,12 +7,8 @@ import asyncio
 import ctypes
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from functools import partial
 from threading import Event, Lock, Thread
 from typing import Any, Generic, Self, TypeVar
-
-from gridsieve.system.watched import Watched
 
 Result = TypeVar("Result")
 Work = Coroutine[Any, Any, Result]
@@ -44,7 +40,12 @@ class Job(Generic[Result]):
 
     def _begin(self, work: Work[Result]) -> None:
         self._task = self._loop.create_task(work)
-        self._task.add_done_callback(lambda _: self._ended.set())
+        self._task.add_done_callback(self._end)
+
+    def _end(self, task: "asyncio.Task[Result]") -> None:
+        if not task.cancelled():
+            task.exception()  # else asyncio prints one that nobody asks for
+        self._ended.set()
 
 
 class Loop:
@@ -103,31 +104,6 @@ async def each(hosts: list[int], step: Callable[[int], Work[object]]) -> None:
     async with Tasks() as tasks:
         if hosts:
             await asyncio.wait([tasks.start(step(host)) for host in hosts])
-
-
-async def until(
-    changed: Watched, condition: Callable[[], Result], wait_s: float | None = None
-) -> Result:
-    """As ``changed.wait_for``, but the loop goes on meanwhile."""
-    event = asyncio.Event()
-    wake = partial(asyncio.get_running_loop().call_soon_threadsafe, event.set)
-
-    def look() -> Result:
-        with changed:
-            changed.watchers.add(wake)
-            event.clear()
-            return condition()
-
-    try:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
-                while not (result := look()):
-                    await event.wait()
-                return result
-        return look()
-    finally:
-        with changed:
-            changed.watchers.discard(wake)
 
 
 async def _cancel(tasks: set[asyncio.Task[Any]]) -> None:

@@ -21,15 +21,15 @@ from msgspec import msgpack
 from gridsieve import plugins
 from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
-from gridsieve.engine.cluster.contacts import PING, Contacts, host_key
+from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.holdings import AT_WORK
 from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
-from gridsieve.engine.cluster.parting import Parting
+from gridsieve.engine.cluster.parting import NEEDED, Parting
 from gridsieve.engine.cluster.stores import kind_of_store, open_store
 from gridsieve.errors import InputError, MachineError, Superseded
-from gridsieve.ledger.entries import Order, Segment, Start, Verdict
+from gridsieve.ledger.entries import Entry, Order, Segment, Start, Takeover, Verdict
 from gridsieve.ledger.log import Report, is_ended, read_segment
 from gridsieve.ledger.member import Duty, Member, Settings, read
 from gridsieve.ledger.state import Ledger
@@ -45,6 +45,7 @@ from gridsieve.system.version import build
 
 CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs/performance.md
 CREW = 8  # hosts over which --spread deals an island, if the numbers work out
+_REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
 _READ_AHEAD = 8  # segments
 _LOOK_S, _RETRY_S = 0.05, 0.25
 
@@ -78,6 +79,7 @@ class Seat:
         self.tend: Callable[[], None] = lambda: None  # ``check`` calls it
         self.loop = Loop()
         self.makes_folder = not hosts.is_guest  # another host does only once it has stood by
+        self.is_leaving = False
         self.has_run = False  # a round
         self.given_out, self._scenario = out, scenario
         self._copy = plugins.current()  # of the user's files
@@ -87,15 +89,13 @@ class Seat:
         self._terms["kind of store"] = kind_of_store(hosts)
         self._ledger, self._copies = Ledger(), local()
         self.contacts = Contacts(hosts, secret, self._ledger)
-        self.serve(
-            AT_WORK, lambda _: b"yes" if self.has_joined and not self.member.trouble else b""
-        )
+        self.serve(AT_WORK, lambda _: YES if self.has_joined and not self.member.trouble else NO)
+        self.contacts.handlers[NEEDED] = self._tell_need
         self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
         self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
         self._joining: Joining | None = None
         self._running: Job[None] | None = None
         self._fetches: list[Job[None]] = []
-        self.run_out: set[tuple[int, int]] = set()  # islands and epochs with no rounds left here
 
     @property
     def has_joined(self) -> bool:
@@ -108,6 +108,11 @@ class Seat:
     @property
     def has_verdict(self) -> bool:
         return self._ledger.verdict is not None
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether any host has ended the start in which this one took part."""
+        return _REFUSAL in self._ledger.notes and self._is_founder()
 
     @property
     def is_calling_roll(self) -> bool:
@@ -195,11 +200,23 @@ class Seat:
         self.tend()
         if self._running is not None and self._running.is_done():
             self._running.result()
+        for note in self._ledger.notes.get(_REFUSAL, []):
+            if self._is_founder():
+                index = self._ledger.writers[note.author].index
+                raise InputError(f"{self.hosts.label(index)}: {note.payload.decode()}")
 
-    def stand_by(self) -> bool:
-        """After the verdict, until it is dismissed. True: it is to stand in for host 0."""
+    def refuse(self, error: InputError) -> None:
+        """Before it leaves. If this host was to begin the run, no host does."""
+        if not (self.alone or self.has_run or self.is_refused) and self._is_founder():
+            with suppress(OSError, InputError):
+                self.tell(_REFUSAL, str(error).encode(errors="replace"))
+                self.loop.run(self._parting.announce())
+
+    def stand_by(self) -> int | None:
+        """After the verdict. Returns the host that has made the folder. None: this one is to."""
         with closing(self.loop.start(self._parting.stand_by(self.silence_s))) as waiting:
-            return waiting.result()
+            waiting.result()
+        return self._parting.dismissed_by
 
     @contextmanager
     def dismissing(self) -> Iterator[None]:
@@ -295,8 +312,12 @@ class Seat:
     def leave(self, wait_s: float) -> bool:
         """After the last cut. False: the store still lacks some of what this disk has."""
         assert self._running is not None
+        deadline, self.is_leaving = time.monotonic() + wait_s, True
         self._on_loop(self.member.leave)
         self._running.is_done(wait_s)
+        if self._needs is not None and not self.ledger.is_live(self.writer):
+            with closing(self.loop.start(self._parting.hand_over())) as handing_over:
+                handing_over.is_done(max(0.0, deadline - time.monotonic()))
         return self.confirmed == self.count
 
     def segment(self, writer: str, number: int) -> Segment:
@@ -373,12 +394,17 @@ class Seat:
         if self._running is not None and self._running.is_done():
             self._running.result()
 
+    def _is_founder(self) -> bool:
+        """Whether this writer joined before any island was placed."""
+        own = self._ledger.writers.get(self.contacts.writer)
+        return own is not None and not _has_placed(self._ledger.entries[: own.joined])
+
     async def _read(self) -> None:
         await read(self.store, self._ledger)
 
     async def _open(self) -> Joining:
         remembered = self.folder if read_ledger(self.folder).entries else None
-        self.store, self._spool, self._me, place = await open_store(
+        self.store, self._spool, self._me, place, self._needs = await open_store(
             self._keeping, self.hosts, self.folder, self._ledger, self.contacts
         )
         if not self.alone:
@@ -409,7 +435,7 @@ class Seat:
         if self._ledger.verdict is not None:
             return
         self._require_not_replaced()
-        if self._copy is not None and self.alone:  # on many hosts, a log may pass for an input
+        if self._copy is not None and _has_placed(self._ledger.entries):
             entered = terms.entered_inputs(self._ledger)
             if name := terms.differing_input(self._copy.digests(), entered):
                 raise InputError(
@@ -436,26 +462,33 @@ class Seat:
                 raise
 
     async def _give_up_when_stuck(self) -> None:
-        """A host with rounds to run outlasts any outage. One without would wait for ever."""
-        member, silent_s, tick_s = self.member, 0.0, 0.25
-        while True:
-            confirmed = member.log.confirmed
+        """A host that runs rounds outlasts any outage. One that has none would wait for ever."""
+        log, tick_s = self.member.log, 0.25
+        silent_s = idle_s = 0.0
+        while silent_s < 2 * self.silence_s or idle_s < self.silence_s or await self._is_helping():
+            confirmed, rounds = log.confirmed, [one.rounds for one in log.progress.values()]
             await asyncio.sleep(tick_s)  # counted in ticks, so that a suspend is no silence
-            silent_s = silent_s + tick_s if member.log.confirmed == confirmed else 0.0
-            if silent_s >= 2 * self.silence_s and not await self._has_rounds_left():
-                why = self.contacts.explain(member.trouble or TimeoutError("timed out"))
-                raise MachineError(
-                    f"the run cannot go on: {why}. Nothing is lost: the same command goes on with "
-                    "it, and `gridsieve gather` judges what there is"
-                )
+            silent_s = silent_s + tick_s if log.confirmed == confirmed else 0.0
+            has_run = rounds != [one.rounds for one in log.progress.values()]
+            idle_s = 0.0 if has_run or not log.has_room() else idle_s + tick_s
+        why = self.contacts.explain(self.member.trouble or TimeoutError("timed out"))
+        raise MachineError(
+            f"nothing can be confirmed: {why}. Nothing is lost. If the run cannot go on, "
+            "`gridsieve gather` judges what there is"
+        )
 
-    async def _has_rounds_left(self) -> bool:
-        own = ((island, duty.epoch) for island, duty in self.member.duties().items())
-        if not self.run_out.issuperset(own):
-            return True
+    async def _is_helping(self) -> bool:
         helped = (self._ledger.islands[one] for one in self._ledger.writers[self.writer].helps)
-        for owner in {island.owner for island in helped if island.owner}:
-            with suppress(OSError):
-                await self.acall(owner, PING, b"")
-                return True
-        return False
+        owners = {self._ledger.writers[island.owner].index for island in helped if island.owner}
+        return await self.contacts.any_says(sorted(owners), PING, YES)
+
+    async def _tell_need(self, host: bytes) -> bytes:
+        """A host that is leaving too needs the other's vote until it has fenced itself."""
+        await self._read()
+        if not self._ledger.is_live(self.contacts.writer) or self._needs is None:
+            return NO
+        return YES if self.is_leaving or self._needs(host.decode()) else NO
+
+
+def _has_placed(entries: list[Entry]) -> bool:
+    return any(isinstance(entry, Takeover) for entry in entries)

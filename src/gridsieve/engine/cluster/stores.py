@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import Callable
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +28,7 @@ class Opened(NamedTuple):
     spool: Spool
     me: Voter
     place: str  # for messages
+    needs: Callable[[str], bool] | None = None  # on the hosts' disks: see ``HostsStore.needs``
 
 
 class _OwnStore(Mirror):
@@ -94,7 +96,9 @@ async def open_store(
     exits.push_async_callback(store.close)
     exits.callback(setattr, contacts, "vote", None)
     (await exits.enter_async_context(Tasks())).start(_keep_repairing(store))
-    return Opened(Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' disks")
+    return Opened(
+        Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' disks", store.needs
+    )
 
 
 async def _keep_repairing(store: HostsStore) -> None:

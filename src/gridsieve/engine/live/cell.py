@@ -99,7 +99,6 @@ class Cell(Thread):
                 raise
             self._fail(str(error), self._rounds)
         self._dispatcher.detach(self._rounds)
-        self._run_out()
         if self._has_failed:
             self._finish("interrupted")
         elif self._is_over or (self._rounds == first and not self._dispatcher.has_rounds()):
@@ -167,7 +166,6 @@ class Cell(Thread):
         self._crew.follow(group.clock)
         supervision.run_out()
         furthest, failure = supervision.finish(), supervision.failure
-        self._run_out()
         self._await_helpers(supervision.rounds, failure is not None)
         if isinstance(failure, MachineError) and host.is_replaceable:
             raise failure
@@ -175,10 +173,6 @@ class Cell(Thread):
             self._fail(str(failure), self._rounds)
         if self._is_over or self._has_failed:
             self._rounds = furthest
-
-    def _run_out(self) -> None:
-        """From now on, this host does not wait for ever for a store that is silent."""
-        self._seat.run_out.update(self._start.epochs.items())
 
     def _count(self, rounds: int) -> None:
         """Of so many that have run here, those count whose records the helpers have delivered."""
