@@ -375,17 +375,24 @@ def test_the_log_of_a_host_that_stays_away_outlasts_the_next_loss(three, start):
     assert len(first.rounds_of("isle-1/0")) >= killed - 60
 
 
-def test_a_host_that_is_frozen_over_a_stop_ends_as_it_thaws_and_holds_up_no_other(three):
-    first, second, third = three(0, "")
+@pytest.mark.parametrize("pace", [(), PACE], ids=["waiting", "strict"])
+def test_a_host_that_is_frozen_over_a_stop_lengthens_only_its_strict_time(part, write, pace):
+    write(OPEN_ENDED)
+    first, second, third = (part(index, 3, *pace) for index in range(3))
+    first.reach(20)
+    third.logs(20, island=2)
     third.signal_all(signal.SIGSTOP)
     end = operator.stop(first.out)
     first.reach(end + 50)
     third.signal_all(signal.SIGCONT)
     thawed = first.round()
-    for command in (first, second, third):
+    for command in (second, third):
         command.ends(0)
+    first.ends(0, 3)
+    assert all(pace and "isle-2 was away for" in reason for reason in first.reasons)
     ends = [max(first.rounds_of(f"isle-{number}/0")) + 1 for number in range(3)]
-    assert ends[:2] == [end, end] and ends[2] <= thawed + LEAD_ROUNDS and not first.faults("lost")
+    assert ends[:2] == [end, end] and not first.faults("lost")
+    assert ends[2] <= thawed + LEAD_ROUNDS if pace else ends[2] == end
 
 
 def test_strict_time_is_told_the_slowdown_that_the_way_to_a_plant_needs(part, write, tmp_path):

@@ -124,5 +124,6 @@ def test_the_verdict_says_that_a_policy_may_have_hung_as_its_node_was_lost(
     if lost == "host":
         first.ends(3)
     done = first.settled() if lost == "host" else first
-    done.ends(0)
+    done.ends(3 if lost == "host" else 0)  # its island has rounds left
+    assert not done.manifest["hangs"]
     assert any("A hang of its policy" in note for note in done.summary["notes"])
