@@ -69,6 +69,20 @@ def test_the_first_value_stands_for_every_client_and_after_a_restart(specs):
     asyncio.run(check())
 
 
+def test_a_value_that_has_shrunk_is_read_so_by_all_and_keeps_its_name_taken(specs):
+    async def check():
+        async with clients(specs) as (stores, _):
+            for name in (FIRST, Name(SERIES, 0), Name(SERIES, 1)):
+                await stores[0].create(name, b"all of its rows")
+            await stores[1].shrink(Name(SERIES, 0), b"few")
+            for store in stores:
+                assert await store.fetch(Name(SERIES, 0)) == b"few"
+                assert await store.create(Name(SERIES, 0), b"another") == b"few"
+            assert await stores[2].create(Name(SERIES, 2), b"more") == b"more"
+
+    asyncio.run(check())
+
+
 def test_the_length_of_a_series_is_found_from_any_point(specs):
     async def check():
         async with clients(specs) as ((one, *_), _):

@@ -12,12 +12,14 @@ from gridsieve.gathering.gather import gather
 from gridsieve.gathering.logs import Logs
 from gridsieve.gathering.thinning import Thinner
 from gridsieve.ledger import entries
+from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.log import read_segment
-from gridsieve.ledger.store import Name
+from gridsieve.ledger.store import LEDGER, Name
 from gridsieve.records import log
 from gridsieve.records.mirror import Mirror
 from gridsieve.records.observations import Thinned
 from gridsieve.records.payload import Payload
+from gridsieve.records.segment import Saved
 
 SCENARIO = pair(rounds=3000, disk_budget_gb=1e-5)
 GONE = range(640, 2100)
@@ -37,27 +39,32 @@ def written(folder, monkeypatch):
     return thinner, segments
 
 
-def test_a_folder_that_is_the_store_serves_its_segments_once_they_are_thinned(
-    tmp_path, monkeypatch
-):
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_the_store_serves_its_segments_once_they_are_thinned(tmp_path, monkeypatch, is_shared):
     monkeypatch.setattr(log, "_LEAST_FILE_BYTES", 10_000)
     segments, thinner = life(SCENARIO, 0, range(3000), step=100), Thinner(SCENARIO)
-    segments[-2].observations = [Thinned(GONE.start, GONE.stop, 1)]
-    names, store = [Name("0" * 16, one.key.number) for one in segments], Mirror(tmp_path, None)
+    segments[-2].observations = [Thinned(GONE.start, GONE.stop, 1, saved_round=2000)]
+    for one in segments:
+        one.saved = [Saved(0, True), Saved(1, True)]
+    shared = FolderStore(tmp_path / "store") if is_shared else None
+    names, store = [Name(RUN, one.key.number) for one in segments], Mirror(tmp_path, shared)
+    first = Name(LEDGER, 0)
+    asyncio.run(store.create(first, entries.encode(first, entries.Start(RUN, {}, [2, 2]))))
     for name, one in zip(names, segments, strict=True):
         payload = Payload([log.encode(RUN, one)]).encode()
         asyncio.run(store.create(name, entries.encode(name, entries.Segment([], payload))))
     for entry in log.index([tmp_path]).values():
         thinner.see(entry)
     list(thinner.obey(segments))
+    asyncio.run(store.pass_on_thinning())
 
-    def read(store, name):
-        return Payload.decode(asyncio.run(read_segment(store, name)).payload).frames
+    def read(store):
+        payloads = (asyncio.run(read_segment(store, name)).payload for name in names)
+        return [log.decode(frame) for one in payloads for frame in Payload.decode(one).frames]
 
-    served = [log.decode(frame) for name in names for frame in read(store, name)]
-    assert [read(Mirror(tmp_path, None), name) for name in names] == [
-        read(store, name) for name in names
-    ]
+    served = read(store)
+    assert served == read(shared or Mirror(tmp_path, None))
+    assert [one.rounds for one in served if len(one.saved) == 1] == [*range(700, 2000, 100)]
     assert [one.key for one in served] == [one.key for one in segments]
     for before, after in zip(segments[7:21], served[7:21], strict=True):
         assert after.rows == [one for one in before.rows if one.island == 0]

@@ -1,7 +1,7 @@
 """Keep a run's records within its budget of disk, by giving up rounds in which nothing happened.
 
 An island's judge orders that with a ``Thinned``, which goes into the log behind the rows that it
-names. Once that is confirmed, it rewrites the files in its own folder.
+names. Once that is confirmed, it rewrites the files in its own folder. The store follows those.
 """
 
 from collections import Counter, defaultdict
@@ -46,7 +46,7 @@ class Thinner:
         self._bytes = Counter[StreamId]()
         self._rounds: dict[Path, dict[StreamId, Span]] = defaultdict(dict)  # of its frames
         self._warned = False
-        self._known: set[Thinned] = set()
+        self._known: dict[Thinned, StreamId] = {}  # each with the stream that has logged it
         self._awaited: set[Thinned] = set()  # ordered, and not yet in the log
         self._due: dict[Path, list[Thinned]] = defaultdict(list)
 
@@ -98,7 +98,7 @@ class Thinner:
         for segment in outlines:
             for order in segment.observations:
                 if isinstance(order, Thinned) and order not in self._known:
-                    self._learn(order)
+                    self._learn(order, segment.key.id)
         for path in sorted(filter(log.is_closed, self._due)):
             frames, saved = [], Counter[StreamId]()
             for entry in log.entries(path, receipts=True):
@@ -112,8 +112,8 @@ class Thinner:
     def _held(self, streams: Iterable[StreamId]) -> int:
         return sum(self._bytes[id] for id in streams)
 
-    def _learn(self, order: Thinned) -> None:
-        self._known.add(order)
+    def _learn(self, order: Thinned, stream: StreamId) -> None:
+        self._known[order] = stream
         self._awaited.discard(order)
         self._ordered[order.island] = max(self._ordered[order.island], order.until)
         for path, own in self._rounds.items():
@@ -129,13 +129,14 @@ class Thinner:
             for one in orders
             if one.island in head.islands and head.first_round < one.until and one.round < end
         ]
-        change = partial(bulk.changed, partial(self._thin, due, end))
+        own = (one for one in due if self._known[one] == head.key.id)  # each span keeps its last
+        outdated = {one.island for one in own if end < one.saved_round}
+        change = partial(bulk.changed, partial(self._thin, due, outdated))
         return log.with_bulk(entry.frame(), change) if due else entry.frame()
 
-    def _thin(self, orders: list[Thinned], end: int, segment: Segment) -> None:
+    def _thin(self, orders: list[Thinned], outdated: set[int], segment: Segment) -> None:
         """Marks and first lies stay, and so do the stores unless a checkpoint has followed."""
         spans = [(one.island, one.round, one.until) for one in orders]
-        outdated = {one.island for one in orders if end < one.saved_round}
         segment.saved = [one for one in segment.saved if one.island not in outdated]
         segment.thinned = sorted({*segment.thinned, *spans})
         rows, notes = defaultdict(list), defaultdict(list)

@@ -26,6 +26,7 @@ from gridsieve.ledger.registers import (
     Register,
     Reply,
     Request,
+    Shrink,
     Value,
     is_quorum,
     vote,
@@ -115,6 +116,12 @@ class HostsStore(Store):
 
     async def fetch(self, name: Name) -> bytes:
         return await self._note(name, await self._fetch(name))
+
+    async def shrink(self, name: Name, value: bytes) -> None:
+        """A host that does not answer keeps the larger value."""
+        chosen = replace(await self._fetch(name), data=value)
+        hosts = (one.host for one in chosen.voters + self._keepers(name.series))
+        await self._ask(hosts, Shrink(self._run(name), name, chosen), lambda _: False)
 
     async def first_voters(self) -> list[Voter]:
         hosts = self._hosts[:VOTERS]

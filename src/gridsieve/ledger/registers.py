@@ -58,7 +58,13 @@ class Copy(_Request, frozen=True):
     chosen: Value
 
 
-Request = Read | Prepare | Accept | Commit | Copy
+class Shrink(_Request, frozen=True):
+    """The chosen value, without rows that have been given up."""
+
+    chosen: Value
+
+
+Request = Read | Prepare | Accept | Commit | Copy | Shrink
 
 
 class Reply(Struct, frozen=True, array_like=True):
@@ -69,7 +75,7 @@ class Reply(Struct, frozen=True, array_like=True):
 
 def vote(register: Register, request: Request) -> Register:
     """The acceptor. If the register changes, it must be synced before anybody hears of it."""
-    if register.chosen:
+    if register.chosen and not isinstance(request, Shrink):
         return register
     match request:
         case Prepare() if request.ballot > register.promised:
@@ -78,7 +84,7 @@ def vote(register: Register, request: Request) -> Register:
             return Register(request.ballot, request.ballot, request.value)
         case Commit() if register.value is not None and register.accepted >= request.ballot:
             return replace(register, chosen=True)
-        case Copy():
+        case Copy() | Shrink():
             return replace(register, value=request.chosen, chosen=True)
     return register
 

@@ -84,6 +84,13 @@ class Store(ABC):
             raise FileNotFoundError(f"the store does not show {name}")
         return value
 
+    async def shrink(self, name: Name, value: bytes) -> None:
+        """Put in a confirmed segment's place the same without some rows, to free their room.
+
+        Readers may get either from then on, and a store need not do it.
+        """
+        return
+
     async def first_voters(self) -> list[Voter]:
         """For a new run. A store that the hosts share needs none."""
         return []

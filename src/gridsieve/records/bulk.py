@@ -120,6 +120,10 @@ def parcels(
     return _parcels(bulk if rows else _bare(bulk, bulk.tabled), islands, segment)
 
 
+def is_thinned(data: memoryview) -> bool:
+    return bool(msgspec.msgpack.decode(data, type=_Bulk).thinned)
+
+
 def tapes(data: memoryview) -> _Tapes:
     return _tapes(msgspec.msgpack.decode(data, type=_Bulk))
 

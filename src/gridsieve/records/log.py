@@ -345,6 +345,10 @@ def parcels(
     return segment, bulk.parcels(packed, islands, segment, rows)
 
 
+def is_thinned(frame: bytes) -> bool:
+    return bulk.is_thinned(memoryview(frame)[_START + _head(frame).outline_bytes :])
+
+
 def tapes(frame: bytes) -> list[tuple[int, int, bytes]]:
     """The segment's, without unpacking anything else."""
     found = _head(frame)

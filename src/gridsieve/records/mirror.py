@@ -64,6 +64,7 @@ class Mirror(Store):
         self._lock = Lock()
         self._entries: list[bytes] | None = None
         self._logs: dict[str, _WritersLog] = {}
+        self._passed_on: dict[Path, int] = {}  # each file's size by then
 
     async def create(self, name: Name, value: bytes) -> bytes:
         if self._inner is None:
@@ -134,6 +135,16 @@ class Mirror(Store):
         copies = (copy(id, numbers) for id, numbers in wanted.items())
         for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
             raise error
+
+    async def pass_on_thinning(self) -> None:
+        """Give the store the segments of each file that the judge has rewritten since."""
+        if self._inner is None:
+            return
+        for path, size in await asyncio.to_thread(_closed_files, self._folder):
+            if self._passed_on.get(path) != size:
+                for name, value in await asyncio.to_thread(_thinned, path):
+                    await self._inner.shrink(name, value)
+                self._passed_on[path] = size
 
     async def _do(self, work: Callable[P, T], *args: P.args, **keywords: P.kwargs) -> T:
         """An ``OSError`` would pass for that of a store which may answer again."""
@@ -297,6 +308,18 @@ def _intact(values: list[bytes]) -> list[bytes]:
 
 def _numbers(folder: Path, writer: str) -> set[int]:
     return {number for path in log.files(folder, int(writer, 16)) for number, _ in _filed(path)}
+
+
+def _closed_files(folder: Path) -> list[tuple[Path, int]]:
+    return [(path, path.stat().st_size) for path in log.files(folder) if log.is_closed(path)]
+
+
+def _thinned(path: Path) -> list[tuple[Name, bytes]]:
+    writer, found = f"{int(path.name.partition('-')[0]):016x}", []
+    for number, filed in _filed(path):
+        if any(log.is_thinned(one.frame()) for one in filed.frames):
+            found.append((name := Name(writer, number), encode(name, filed.content())))
+    return found
 
 
 def _search(path: Path) -> dict[int, _Filed]:

@@ -46,6 +46,7 @@ from gridsieve.system.version import build
 CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs/performance.md
 CREW = 8  # hosts over which --spread deals an island, if the numbers work out
 _REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
+_THINNING_S = 2.0
 _READ_AHEAD = 8  # segments
 _LOOK_S, _RETRY_S = 0.05, 0.25
 
@@ -455,11 +456,19 @@ class Seat:
     async def _take_part(self) -> None:
         async with Tasks() as tasks:
             steps = tasks.start(self.member.run()), tasks.start(self._give_up_when_stuck())
+            if self._scenario.disk_budget_gb:
+                tasks.start(self._keep_thinning())
             try:
                 await next(asyncio.as_completed(steps))
             except Superseded:
                 self._require_not_replaced()
                 raise
+
+    async def _keep_thinning(self) -> None:
+        while True:
+            await asyncio.sleep(_THINNING_S)
+            with suppress(OSError):
+                await self.store.pass_on_thinning()
 
     async def _give_up_when_stuck(self) -> None:
         """A host that runs rounds outlasts any outage. One that has none would wait for ever."""
