@@ -204,10 +204,10 @@ class Dispatcher:
                 if name not in parts or (number, island) in self._late:
                     continue
                 part, late = parts[name], prolonged.get((number, island))
-                if late is not None and late.until > self._first:
-                    part = replace(part, until=late.until)
-                elif (event.at if late is None else late.round) >= since:
+                if (event.at if late is None else late.round) >= since:
                     part = self._prolonged(part, number, island, self._first)
+                elif late is not None and late.until > self._first:
+                    part = replace(part, until=late.until)
                 if part.until != event.until:
                     yield number, [Amendment(number, -1 - number, part)]
 
