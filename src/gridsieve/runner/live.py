@@ -171,6 +171,7 @@ def _make_folder(
     scenario: Scenario, seat: Seat, verdicts: Verdicts, note: Callable[[str], None]
 ) -> None:
     with nullcontext() if seat.alone else seat.dismissing():
+        parts.set_others_aside(seat.out, parts.run_in(seat.folder))
         if verdicts.islands is None:
             try:
                 seat.fetch(None, seat.silence_s).result()

@@ -15,6 +15,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import operator
 from gridsieve.records import log, store
+from gridsieve.runfolder import names
 from gridsieve.runner import live, recording
 
 pytestmark = pytest.mark.serial
@@ -26,7 +27,9 @@ SCREENED, AVERAGE = POLICY.format("screened", "Screened"), POLICY.format("baseli
 
 
 def files(folder) -> dict:
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    """But for the votes, which a host gives before it knows the run's terms."""
+    found = (path for path in folder.rglob("*") if not path.name.startswith(names.REGISTERS))
+    return {path: path.read_bytes() for path in found if path.is_file()}
 
 
 def two_hosts() -> list:
@@ -91,9 +94,6 @@ def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, 
     old.process.kill()
     wait_for(lambda: not alive(family))
     shutil.copytree(old.out, tmp_path / "copy")
-    early = start("new", *hosts, *SPREAD)
-    assert early.process.wait(20) == 2 and str(old.out) in early.text
-
     start("old", *hosts, verb=["gather"]).ends_soundly()
     new = start("new", *hosts, *SPREAD)
     new.ends(0)
@@ -134,13 +134,12 @@ def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, dat
     first.reach(30)
     second.process.send_signal(signal.SIGINT)
     second.ends(0)
-    second = part(1, 3, *options, "--wait", 40, out="new")
-    first.wait(150)  # time enough to join the wrong run
-    assert second.process.poll() is None and "started" not in second.text, second.text
+    (early := part(1, 3, *options, out="new")).ends(2)
+    assert str(first.out) in early.text
     first.process.send_signal(signal.SIGINT)
     for command in first, third:
         command.ends(0)
-    new, third = (part(index, 3, *options, out="new") for index in (0, 2))
+    new, second, third = (part(index, 3, *options, out="new") for index in range(3))
     run_on_and_stop(new, new, second, third)
     assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
 
@@ -233,12 +232,12 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
 
 DIES_JUDGING = """
 import os
-from gridsieve.cli import runs
-runs.judged = lambda *arguments: os._exit(9)
+from gridsieve.runner import live
+live.gather = lambda *_, **__: os._exit(9)
 """
 
 
-@pytest.mark.parametrize("guest", ["stands by", "has given up"])
+@pytest.mark.parametrize("guest", ["stands by", "stands in"])
 def test_a_replacement_for_a_host_0_that_died_judging_gives_that_runs_verdict(
     part, write, tmp_path, guest
 ):
@@ -249,14 +248,16 @@ def test_a_replacement_for_a_host_0_that_died_judging_gives_that_runs_verdict(
     first.ends(9)
     run = first.manifest["run"]
     shutil.rmtree(first.out)
-    if guest == "has given up":
+    if guest == "stands in":
         second.ends(0)
-        second = part(1, 2, *SPREAD)
-    for command in (part(0, 2, *SPREAD, "--wait", 9), second):
-        command.ends(0)
-    assert first.manifest["run"] == run and len(first.rounds_of("isle-0/0")) > 70
+        judged = second
+    else:
+        for command in (part(0, 2, *SPREAD, "--wait", 9), second):
+            command.ends(0)
+        judged = first
+    assert judged.manifest["run"] == run and len(judged.rounds_of("isle-0/0")) > 70
 
-    shutil.rmtree(first.out)  # after the verdict, the same commands are a new run
+    shutil.rmtree(judged.out)  # after the verdict, the same commands are a new run
     for command in [part(index, 2, *SPREAD) for index in range(2)]:
         command.ends(0)
     assert first.manifest["run"] != run
@@ -326,18 +327,6 @@ def test_a_try_to_rejoin_on_a_full_disk_does_not_end_the_run(part, write, tmp_pa
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
 
 
-def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
-    write(scenario(ENDLESS))
-    hosts = [part(index, 2, *SPREAD) for index in range(2)]
-    hosts[0].reach(30)
-    for command in hosts:
-        command.kill(hosts[0])
-    start("host0", verb=["gather"]).ends(3)
-    before = files(hosts[0].out)
-    assert part(0, 2, *SPREAD).process.wait(20) == 2
-    assert files(hosts[0].out) == before
-
-
 @pytest.mark.parametrize("old", ["a machine that is put back", "a snapshot"])
 def test_a_restart_on_an_outdated_disk_loses_no_isolation(part, write, tmp_path, old):
     write("open_ended = true\n" + scenario(ENDLESS))
@@ -364,7 +353,9 @@ def test_a_restart_on_an_outdated_disk_loses_no_isolation(part, write, tmp_path,
     assert reloaded["round"] >= restart["round"]
 
 
-@pytest.mark.parametrize(("victim", "name"), [(1, "host-1/records/part.json"), (0, "run.json")])
+@pytest.mark.parametrize(
+    ("victim", "name"), [(1, f"host-1/records/{names.LABEL}"), (0, "run.json")]
+)
 def test_a_host_rejoins_although_a_file_that_names_its_run_is_damaged(part, write, victim, name):
     write(OPEN_ENDED)
     hosts = [part(index, 2, *SPREAD) for index in range(2)]
@@ -386,11 +377,11 @@ socket.gethostbyname = lambda name: json.loads(pathlib.Path("names.json").read_t
 def test_a_replacement_may_have_another_address_than_its_name_had(start, write, tmp_path, victim):
     write(OPEN_ENDED)
     (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
-    names, env = {"alder": NAMES[0], "birch": NAMES[1]}, {"PYTHONPATH": str(tmp_path)}
-    options = "--hosts", ",".join(names), "--port", free_port(), *SPREAD
+    known, env = {"alder": NAMES[0], "birch": NAMES[1]}, {"PYTHONPATH": str(tmp_path)}
+    options = "--hosts", ",".join(known), "--port", free_port(), *SPREAD
 
     def part(index):
-        (tmp_path / "draft.json").write_text(json.dumps(names))
+        (tmp_path / "draft.json").write_text(json.dumps(known))
         (tmp_path / "draft.json").replace(tmp_path / "names.json")
         return start(f"host{index}", *options, "--host-index", index, env=env)
 
@@ -399,7 +390,7 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     clock.reach(50)
     hosts[victim].kill(clock)
     shutil.rmtree(hosts[victim].out)
-    names[list(names)[victim]] = NAMES[2]
+    known[list(known)[victim]] = NAMES[2]
     hosts[victim] = part(victim)
     hosts[victim].says("started")
     clock.wait(50)

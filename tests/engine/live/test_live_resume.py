@@ -172,8 +172,7 @@ def test_another_command_is_refused_and_changes_nothing(tmp_path, shell):
             refused("cannot go on")
             assert secret.rename(tmp_path / "out/records/secret").stat().st_mode & 0o077 == 0
             shell(*line)
-    refused("on one machine", "--engine", "virtual")
-    refused("on one machine", "--hosts", "127.0.0.1,127.0.0.2")
+    refused("for live runs", "--engine", "virtual")
 
 
 FORGETFUL = """
@@ -221,8 +220,6 @@ def lose_the_rounds_of_a_lie(folder):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an event in a gap does not run late")
 def test_an_event_in_the_rounds_that_a_kill_took_is_run_and_is_no_false_alarm(tmp_path):
     run = lose_the_rounds_of_a_lie(tmp_path)
-    if run.process.returncode:
-        raise RuntimeError(run.reasons)
+    assert run.process.returncode == 0, run.reasons

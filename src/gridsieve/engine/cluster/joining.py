@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import json, msgpack
 
-from gridsieve.engine.cluster import terms
+from gridsieve.engine.cluster import parts, terms
 from gridsieve.engine.cluster.contacts import Contacts, words
 from gridsieve.engine.cluster.hosts import SECRET_ADVICE, Hosts
 from gridsieve.engine.cluster.terms import Out, Terms
@@ -17,6 +17,7 @@ from gridsieve.ledger.entries import Start
 from gridsieve.ledger.member import Member, read
 from gridsieve.ledger.store import Store
 from gridsieve.ledger.transport import Call
+from gridsieve.records.log import run_id
 from gridsieve.system.channel import WrongSecret
 
 ROLL = "roll"
@@ -82,7 +83,8 @@ class Joining:
         if self.remembered is not None:
             raise InputError(
                 f"{self.remembered} has records of a run that is not in {self.place}. To go on "
-                "with it, give the --hosts and --store that it had. Or name a new folder"
+                "with it, give the --hosts and --store that it had. `gridsieve gather` judges it as "
+                "far as it went. Or name a new folder"
             )
         if self.hosts.is_guest:
             await self._call_host_0()
@@ -99,6 +101,7 @@ class Joining:
         more = {
             terms.SECRET: terms.check_value(self.secret, member.id),
             terms.ORIGIN: json.encode(Out.of(self.out)).decode(),
+            terms.HOSTS: ",".join(self.hosts.names),
         }
         await member.begin(await asyncio.to_thread(start, self.own | more))
 
@@ -153,18 +156,25 @@ class Joining:
             ours[terms.SECRET] = terms.check_value(self.secret, start.author)
         else:  # it is only read
             del ours[terms.VERSION]
+        if not (self.hosts.is_guest or self.remembered or self.resumes):  # it may mean a new run
+            ours[terms.HOSTS] = ",".join(self.hosts.names)
         if other := terms.difference(ours, start.terms):
             raise InputError(
                 f"{self.place}: the run there was started with {other}. To go on with it, give "
                 "what it was started with. A new run needs a place of its own"
             )
         origin = Out.origin(start.terms)
-        may_differ = self.hosts.is_guest or self.remembered or (self.resumes and self.hosts.store)
+        is_new_guest = self.hosts.is_guest and not self._has_left(start.author, origin)
+        may_differ = is_new_guest or self.remembered or (self.resumes and self.hosts.store)
         if not (may_differ or origin.is_named_by(Out.of(self.out))):
             raise InputError(
                 f"{self.place}: the run there was started with another --out ({origin.absolute}). "
                 "To go on with it, give that. A new run needs a place of its own"
             )
+
+    def _has_left(self, run: str, origin: Out) -> bool:
+        """Whether this host has a part of that run, which its command does not name."""
+        return parts.find(Path(origin.absolute), self.hosts, run_id(run).hex()) is not None
 
 
 class _Absent(ConnectionError):

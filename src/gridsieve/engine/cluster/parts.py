@@ -84,6 +84,13 @@ def holding(out: Path, hosts: Hosts) -> Iterator[Path]:
                 folder.rmdir()
 
 
+def set_others_aside(out: Path, run: str) -> None:
+    """The parts of earlier runs in a folder that is to be this one's."""
+    for folder in out.glob("host-*/"):
+        if run_in(folder) not in ("", run):
+            _set_aside(folder)
+
+
 def _set_aside(folder: Path) -> None:
     """``gather`` still finds it. Raises ``InputError`` while a command holds it."""
     with folders.running(folder):
