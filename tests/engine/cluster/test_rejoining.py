@@ -89,17 +89,17 @@ def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, 
     write(scenario(100, hijack(40, "isle-0/1")))
     hosts = [*two_hosts(), "--data", "parts", "--wait", 9]
     old = start("old", *hosts, *SPREAD)
-    old.reach(20)
+    old.logs(20)
     family = old.family()
     old.process.kill()
     wait_for(lambda: not alive(family))
     shutil.copytree(old.out, tmp_path / "copy")
-    start("old", *hosts, verb=["gather"]).ends_soundly()
+    start("old", *hosts, verb=["gather"]).ends(3)
     new = start("new", *hosts, *SPREAD)
     new.ends(0)
     assert new.manifest["run"] != old.manifest["run"] and not new.faults("restart")
     copy = start("copy", *hosts, verb=["gather"])  # its part has been set aside by now
-    copy.ends_soundly()
+    copy.ends(3)
     assert copy.rounds_of("isle-0/1") == old.rounds_of("isle-0/1")
 
 
@@ -457,7 +457,8 @@ def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, m
         return start(name, *options, "--host-index", index, env=env | more)
 
     first, old = part("host0", 0, NAMES[1]), part("host1", 1, NAMES[1], **mishaps.env())
-    old.says("started")
+    for command in first, old:
+        command.says("started")
     mishaps.cut.touch()
     (spare := part("spare", 1, NAMES[2])).says("started")
     first.kill()

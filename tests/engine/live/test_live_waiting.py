@@ -19,9 +19,8 @@ from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.owntime import BUDGET_ROUNDS, Budget
 from gridsieve.engine.live.processes.stopwatch import Sleeper, Stopwatch
-from gridsieve.gathering import paces
 from gridsieve.judge import hosts
-from gridsieve.records import log
+from gridsieve.records import log, paces
 from gridsieve.records.info import Cell, RunInfo
 from gridsieve.records.observations import Behind, ByKind, Overrun, SlowCode
 from gridsieve.system import kernel
@@ -447,8 +446,8 @@ def test_a_sync_counts_in_the_round_in_which_it_ends_while_time_stands_still(
 
 IMPATIENT = """
 from gridsieve.engine.live.supervision import Supervision
-watch = Supervision._watch
-Supervision._watch = lambda self, *run: (setattr(self._part, "wait_s", 2), watch(self, *run))
+tick = Supervision.tick
+Supervision.tick = lambda self: setattr(self, "_patience_s", 2) or tick(self)
 """
 
 
