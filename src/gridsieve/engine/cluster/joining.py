@@ -83,8 +83,8 @@ class Joining:
         if self.remembered is not None:
             raise InputError(
                 f"{self.remembered} has records of a run that is not in {self.place}. To go on "
-                "with it, give the --hosts and --store that it had. `gridsieve gather` judges it as "
-                "far as it went. Or name a new folder"
+                "with it, give the --hosts and --store that it had. `gridsieve gather` judges it "
+                "as far as it went. Or name a new folder"
             )
         if self.hosts.is_guest:
             await self._call_host_0()
@@ -164,17 +164,15 @@ class Joining:
                 "what it was started with. A new run needs a place of its own"
             )
         origin = Out.origin(start.terms)
-        is_new_guest = self.hosts.is_guest and not self._has_left(start.author, origin)
+        is_new_guest = self.hosts.is_guest and not parts.has_left(
+            run_id(start.author).hex(), Path(origin.absolute), self.out, self.hosts
+        )
         may_differ = is_new_guest or self.remembered or (self.resumes and self.hosts.store)
         if not (may_differ or origin.is_named_by(Out.of(self.out))):
             raise InputError(
                 f"{self.place}: the run there was started with another --out ({origin.absolute}). "
                 "To go on with it, give that. A new run needs a place of its own"
             )
-
-    def _has_left(self, run: str, origin: Out) -> bool:
-        """Whether this host has a part of that run, which its command does not name."""
-        return parts.find(Path(origin.absolute), self.hosts, run_id(run).hex()) is not None
 
 
 class _Absent(ConnectionError):

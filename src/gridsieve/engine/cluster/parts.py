@@ -8,7 +8,8 @@ from pathlib import Path
 from msgspec import Struct, json
 
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.terms import Out
+from gridsieve.engine.cluster.stores import kind_of_store
+from gridsieve.engine.cluster.terms import STORE, Out
 from gridsieve.errors import InputError
 from gridsieve.gathering import sources
 from gridsieve.records.log import run_id
@@ -44,15 +45,25 @@ def run_in(folder: Path) -> str:
 
 def find(out: Path, hosts: Hosts, run: str = "") -> Path | None:
     """This host's part of that run, or else of the last in ``out``. It may have been set aside."""
-    usual = hosts.folder(out)
     if not hosts.is_guest:
-        return usual
-    earlier = usual.parent.glob(f"earlier-*-{usual.name}")
-    for folder in (usual, *sorted(earlier, key=lambda path: -path.stat().st_ctime_ns)):
+        return hosts.folder(out)
+    for folder in _newest_first(out, hosts):
         label = Label.read(folder)
         if run_in(folder) == run if run else label and label.out.is_named_by(Out.of(out)):
             return folder
     return None
+
+
+def has_left(run: str, origin: Path, out: Path, hosts: Hosts) -> bool:
+    """Whether this host has a part of the run in ``origin``, under another ``--out`` than now."""
+    labels = (Label.read(one) for one in _newest_first(origin, hosts) if run_in(one) == run)
+    return any(label and not label.out.is_named_by(Out.of(out)) for label in labels)
+
+
+def _newest_first(out: Path, hosts: Hosts) -> list[Path]:
+    usual = hosts.folder(out)
+    earlier = usual.parent.glob(f"earlier-*-{usual.name}")
+    return [usual, *sorted(earlier, key=lambda path: -path.stat().st_ctime_ns)]
 
 
 def is_dismissed(folder: Path | None) -> bool:
@@ -63,6 +74,8 @@ def is_dismissed(folder: Path | None) -> bool:
 @contextmanager
 def holding(out: Path, hosts: Hosts) -> Iterator[Path]:
     """Find or make the part, and hold it. That of another run is set aside, and never removed."""
+    if (there := read_ledger(out)).entries and there.start.terms[STORE] != kind_of_store(hosts):
+        raise folders.taken(out)
     folder = find(out, hosts)
     if folder is None or is_dismissed(folder):
         folder = hosts.folder(out)

@@ -87,7 +87,7 @@ class Seat:
         if self._copy and (resumes or not self.alone):
             self._copy.recall_outputs(self.folder / FOLDER / OUTPUTS)
         self._terms = terms.of(scenario, slowdown, None if self.alone else hosts.spread)
-        self._terms["kind of store"] = kind_of_store(hosts)
+        self._terms[terms.STORE] = kind_of_store(hosts)
         self._ledger, self._copies = Ledger(), local()
         self.contacts = Contacts(hosts, secret, self._ledger)
         self.serve(AT_WORK, lambda _: YES if self.has_joined and not self.member.trouble else NO)

@@ -22,6 +22,7 @@ from gridsieve.system.version import build
 INPUTS = "inputs"  # the topic of those notes
 VERSION, SECRET = "version of gridsieve", "secret"
 ORIGIN = "--out"  # of host 0; the other hosts may have any
+STORE = "kind of store"
 HOSTS = "--hosts"  # of host 0, when it began the run
 
 Terms = dict[str, str]  # each key reads well after "another"
