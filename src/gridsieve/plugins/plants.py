@@ -12,13 +12,13 @@ from gridsieve.errors import SimulatorError
 from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
 from gridsieve.plant.grid import Plant
 from gridsieve.plant.model import AT_CEILING, AT_FLOOR, Model
-from gridsieve.plugins.closing import MOST_SNAPSHOT, ClosingPlant
 from gridsieve.plugins.loading import failure, load
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.scenario.schedule import Schedule
 
 Result = TypeVar("Result")
 
+MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
 _MOST_VOLTAGE = 10.0  # per unit; beyond it, an integrator has diverged or a unit is wrong
 _MOST_CURRENT = 1000.0  # the same, of all the island's ratings together
 _LOADS = ("load_w", "load_a", "load_siemens")
@@ -102,8 +102,7 @@ class CustomModel(Model):
 
     def end(self) -> None:
         self._when = "at its end"
-        if isinstance(self._plant, ClosingPlant):
-            self._call(self._plant.close)
+        self._call(self._plant.close)
 
     def _call(self, function: Callable[..., Result], *arguments: object) -> Result:
         try:

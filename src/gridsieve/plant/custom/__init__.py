@@ -72,3 +72,6 @@ class CustomPlant:
     def restore(self, snapshot: bytes) -> None:
         """Carry on from an earlier instance's snapshot. This comes before the first step."""
         raise NotImplementedError(f"{type(self).__name__} has snapshot, and no restore method")
+
+    def close(self) -> None:
+        """No step will follow. A run that fails, or whose machine does, may not call it."""
