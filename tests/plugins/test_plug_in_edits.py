@@ -3,8 +3,10 @@
 import json
 import os
 import shutil
+import signal
 import sqlite3
 import sys
+import time
 import zipfile
 from contextlib import closing
 from pathlib import Path
@@ -213,6 +215,22 @@ def test_a_programs_restart_runs_the_first_build_and_its_logs_lose_nothing(shell
     assert (shell.folder / "log").read_text().split() == ["earlier", "line", "line"]
     beside = "beside" if words == ["./link"] else "fw/beside"
     assert (shell.folder / beside).read_text().split() == ["line", "line"]
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nor_when_the_command_is_killed(shell, engine, monkeypatch, tmp_path_factory):
+    monkeypatch.setenv("TMPDIR", str(temporary := tmp_path_factory.mktemp("temporary")))
+    given = *program(shell, ["./fw/main.py"]), "--rounds", 100_000, "--engine", engine
+    with shell.start(*RUN, *given, start_new_session=True) as run:
+        while run.poll() is None and not (shell.folder / "edited").exists():
+            time.sleep(0.05)
+        os.killpg(run.pid, signal.SIGKILL)
+    deadline = time.monotonic() + 60
+    while any(temporary.glob("gridsieve-copy-*")) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    assert (shell.folder / "log").read_text().split() == ["earlier", "line"]
+    assert (shell.folder / "fw/beside").read_text().split() == ["line"]
+    assert not any(temporary.glob("gridsieve-copy-*"))
 
 
 @pytest.mark.parametrize(

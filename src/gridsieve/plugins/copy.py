@@ -8,6 +8,7 @@ import fcntl
 import hashlib
 import io
 import os
+import pickle
 import shutil
 import stat
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ from gridsieve.system import folders
 
 MOST_BYTES = 32 << 20  # in all. A file that does not fit is only hashed, and must not change.
 MISSING, OUTPUT = "missing", "output"  # in place of a digest
+STATE = "state"  # the file with a copy's own attributes, once its mirror is in use
 
 Stamp = tuple[int, ...]
 
@@ -191,6 +193,7 @@ class Copy:
 
     def fill_mirror(self) -> None:
         with self._locked():
+            folders.replace(self.root / STATE, pickle.dumps(self), sync=False)
             copied = [entry for entry in self.entries() if entry.is_copied]
             mirror.fill(self.mirror, [(e.path, e.target, self.content(e)) for e in copied])
 
