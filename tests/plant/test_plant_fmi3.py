@@ -11,7 +11,7 @@ import gridsieve
 from gridsieve import scenario
 from gridsieve.plant.custom import Setup
 from gridsieve.plugins import fmu
-from gridsieve.plugins.plants import stated_inputs
+from gridsieve.plugins.plant_inputs import stated_inputs
 
 ROOT = Path(__file__).parents[2]
 UNIT = """

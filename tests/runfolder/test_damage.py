@@ -9,6 +9,7 @@ from gather_rigs import flip
 from log_rigs import gathered, image, life, pair, put_store
 from msgspec.structs import replace
 
+import gridsieve
 from gridsieve import api, judge
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
@@ -34,7 +35,7 @@ def test_a_damaged_table_is_not_given_short_or_altered(run, spoil):
 def test_compare_names_damage_from_after_the_run_was_opened(run):
     flip(run.folder / "plant.parquet/00001.parquet", 2000)
     with pytest.raises(SimulatorError, match=r"00001\.parquet is damaged"):
-        api.compare(run, run, workers=1)
+        gridsieve.compare(run, run, workers=1)
 
 
 def test_a_damaged_table_of_faults_is_named_in_a_folder_of_format_2(tmp_path):

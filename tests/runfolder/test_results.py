@@ -7,6 +7,7 @@ import pytest
 from follow_rigs import as_live, frames_of
 from log_rigs import save
 
+import gridsieve
 from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.concluding import give_verdict
@@ -146,4 +147,4 @@ def test_compare_has_the_figures_of_a_live_runs_thinned_rounds(frames, shell):
     shell("gather", "run", "--no-report")
     peak = summary(out)["harm"]["share_max"]
     assert api.open_run(out).verdict.harm.share_max < peak
-    assert api.compare(out, out, workers=1).runs[0].harm.share_max == peak
+    assert gridsieve.compare(out, out, workers=1).runs[0].harm.share_max == peak

@@ -19,10 +19,9 @@ from fmpy.fmi1 import FMICallException
 from fmpy.fmi2 import fmi2Fatal, fmi2Warning
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
+from gridsieve.plant.custom import MOST_SNAPSHOT, CustomPlant, Inputs, Outputs, Setup
 from gridsieve.plugins.fmu_values import Values, write
 from gridsieve.plugins.fmu_variables import Variables
-from gridsieve.plugins.plants import MOST_SNAPSHOT
 from gridsieve.system import processes
 from gridsieve.system.children import Ended, Helper
 

@@ -15,7 +15,7 @@ import msgspec
 from gridsieve.errors import SimulatorError
 from gridsieve.plant.custom import Inputs, Outputs, Setup
 from gridsieve.plugins.fmu_values import Scalar, Slot, Values, read, scalars
-from gridsieve.plugins.plants import stated_inputs
+from gridsieve.plugins.plant_inputs import stated_inputs
 
 
 class _Unit(NamedTuple):

@@ -11,6 +11,8 @@ from gridsieve.scenario.model import Island
 
 __all__ = ["CustomPlant", "Inputs", "Outputs", "Setup"]
 
+MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
+
 
 class Setup(NamedTuple):
     island: Island  # as the scenario states it
