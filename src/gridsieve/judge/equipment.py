@@ -40,14 +40,14 @@ def reclosing_sag(
 def must_shed(
     grid: StatedGrid, sections: Sections, voltage: Array, able: Array, inrush: Array
 ) -> Array:
-    """The rounds in which a relay sees a sag that is not of the controllers' making.
+    """By round and point: where a relay sees a sag that is not of the controllers' making.
 
     If they are ``able`` to hold the mean voltage, that is one which would be left even then.
     They cannot prevent the part of the mean's sag that is a reclosing's ``inrush``.
     """
     sag = 1 - sections.mean(voltage[:, : len(grid.is_converter)], grid.is_converter)
     at_best = voltage + np.where(able, sag - np.minimum(sag, inrush).clip(0), 0)
-    return np.asarray(((at_best < grid.shed_below + NEAR_LIMIT) & ~sections.dead).any(axis=1))
+    return np.asarray((at_best < grid.shed_below + NEAR_LIMIT) & ~sections.dead)
 
 
 def forced_moves(values: Array, disturbed: Array) -> Array:

@@ -165,7 +165,7 @@ class Balance(Struct, kw_only=True):
     charged: float
     battery_losses: float
     line_losses: float
-    unaccounted: float  # with dynamics, as the end of each round stands for all of it
+    unaccounted: float  # what dynamics hide within rounds, and what relays were late to shed
 
 
 class Energy(Struct, kw_only=True, omit_defaults=True):
