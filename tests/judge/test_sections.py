@@ -191,6 +191,41 @@ def test_a_controller_that_believes_one_liar_about_a_breaker_is_broken(tmp_path)
     assert left(run.judge()) == set() and run.judge().promises["agreement"] == "broken"
 
 
+def test_so_is_one_that_signs_false_contacts_among_other_tactics(tmp_path):
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d"]
+    liar = event(100, "hijack", "i/d", attack="byzantine", options={"first": {"contacts": "hide"}})
+    assert "watchers" in left(sail(tmp_path, TIE, liar, isle=isle).judge())
+
+
+@pytest.mark.parametrize("reinstated", [False, True])
+def test_two_liars_that_outvote_a_watcher_look_like_its_own_broken_contact(tmp_path, reinstated):
+    """Only d, e and f watch the tie. Whether it is open, and f is stuck, is more than f can see."""
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d", "e", "f"]
+    stuck = event(100, "sensor", "i/f", sensor="contact", fault="stuck")
+    worlds = {"stuck": [stuck, TIE], "misled": [lies("feign", "i/d", "i/e", at=220)]}
+    same = {"isle": isle, "network": {"loss": 0.05}}
+    runs = {name: calm(tmp_path / name, *events, **same) for name, events in worlds.items()}
+    told = "subject == 'i/f' and observer == 'i/a' and verdict == 'faulty'"
+    own, misled = (run.read("verdicts").query(told)["round"].min() for run in runs.values())
+    assert max(own, misled) < 230
+    run = runs["misled"]
+    if reinstated:  # f's word is still on its way
+        run.add_event(int(misled), "reinstate", "i/d")
+    verdict = run.judge()
+    assert (verdict.promises["stale"], verdict.false_alarms) == ("held", 0)
+    assert {one.excuse for one in verdict.findings["stale"].excused} == {"misled"}
+
+
+def test_one_liar_about_a_breaker_excuses_no_mark(tmp_path):
+    others = event(100, "hijack", "i/b", attack="constant", share=0.0)
+    run = sail(tmp_path, TIE, others, lies("hide", "i/d"))
+    run.set("rounds", rows("i/f", 299), status="sensor_fault")
+    run.mark(300, "i/a", "i/f", "faulty")
+    assert ("stale", "switching is not blamed") in broken(run.judge())
+
+
 def test_a_section_is_outvoted_by_itself(tmp_path):
     liars = event(100, "hijack", "i/d", "i/e", attack="constant", share=0.0)
     run = sail(tmp_path, TIE, liars, control={"f": 2})

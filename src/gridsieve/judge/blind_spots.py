@@ -4,6 +4,7 @@ import numpy as np
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.custom_loads import CustomLoads
+from gridsieve.judge.rig_loads import RigLoads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import CALM, NEVER, TIMELY
 from gridsieve.judge.verdict import Liar, PromiseFinding
@@ -14,11 +15,12 @@ from gridsieve.scenario.model import Scenario
 
 _IMBALANCE = (
     "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
-    "current. If it is a load, an incident may lack its cause: return it as `own_load_a`."
+    "current. If it is a load, `agreement` may have failed for that alone, and an incident may "
+    "lack its cause: return it as `own_load_a`."
 )
 _RIG_LOADS = (
-    "In {} quiet rounds, the readings of {} moved as if a load had, which widened `agreement`. "
-    "Nothing records a rig's loads, and a grid that rings reads the same."
+    "In {} quiet rounds, the readings of {} moved as if a load had, and no register shows one. "
+    "A grid that rings reads the same. If it was a load, give its bus a register for `load`."
 )
 _DROPPED = (
     "the full socket of {} may have dropped the lie of {}, and its own slow code may have filled it"
@@ -40,8 +42,9 @@ class BlindSpots:
         self._stirred = 0  # a rig's quiet rounds
 
     def see(self, chunk: Chunk) -> None:
-        if self._setting.case.settings.rig:
-            self._stirred += int((chunk.quiet & (chunk.loads.stir > CALM))[chunk.new].sum())
+        if isinstance(chunk.loads, RigLoads):
+            unrecorded = (chunk.loads.shown > CALM) & (chunk.loads.stir <= CALM)
+            self._stirred += int((chunk.quiet & unrecorded)[chunk.new].sum())
         if isinstance(chunk.loads, CustomLoads):
             drawn, unsure = chunk.loads.imbalance
             sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
@@ -55,7 +58,7 @@ class BlindSpots:
             for promise in ("range", "agreement")
             if (margin := findings[promise].margin) and abs(margin.worst - margin.limit) <= STEP
         ]
-        if self._stirred:
+        if self._stirred and grid_failed:
             notes.append(_RIG_LOADS.format(self._stirred, self._setting.case.island.name))
         return notes + self._hangs()
 

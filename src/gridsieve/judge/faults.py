@@ -28,6 +28,7 @@ from gridsieve.legacy.faults import NO_CORE
 from gridsieve.records.faults import AFRESH, HAD_ORDER, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
+from gridsieve.scenario.model import Event
 from gridsieve.system.caching import cached_property
 
 _SLOW_DISK_MS = 500.0
@@ -37,6 +38,13 @@ def whole_rounds(delay: Array | float) -> Array:
     """That a delay adds to a message, whatever the error of a float."""
     result: Array = np.ceil(np.minimum(delay, NEVER) - 1e-9).astype(np.int32)
     return result
+
+
+def _misreads_contacts(event: Event) -> bool:
+    if event.attack == "byzantine":
+        tactics = (event.options.get(name, {}) for name in ("first", "second"))
+        return any(tactic.get("contacts", "true") != "true" for tactic in tactics)
+    return event.attack == "breaker" or event.sensor == "contact"
 
 
 class Effect(NamedTuple):
@@ -156,7 +164,7 @@ class Faults:
 
     def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
-        if event.attack == "breaker" or event.sensor == "contact":
+        if _misreads_contacts(event):
             self._add("miscounts", start, until, node)
         match event.do:
             case "hijack":

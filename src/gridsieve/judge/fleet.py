@@ -57,7 +57,7 @@ _CONTESTED = (
 )
 _GAP = "missing rows or an error"
 _DOUBTS = {
-    UNTOLD_LOAD: "a load that its plant has, and does not return as `own_load_a` or the like,",
+    UNTOLD_LOAD: "a load that is not on record, in a plant's `own_load_a` or a rig's `load`,",
     LOST_LIE: "a lie that the network lost, which a folder of this age does not record,",
 }
 _RIG = (

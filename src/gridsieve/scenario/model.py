@@ -151,7 +151,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}  # handed to that policy
     plant: str | None = None  # "file.py:Class", in place of the built-in plant
     plant_options: dict[str, Any] = {}  # handed to that plant
-    own_loads: bool = False  # whether that plant's rows have the loads that it adds
+    own_loads: bool = False  # whether that plant's rows, or a rig's, have the loads that it adds
 
     @property
     def converters(self) -> list[Bus]:
@@ -165,7 +165,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def records_own_loads(self) -> bool:
-        return bool(self.plant) and self.own_loads
+        return self.own_loads
 
     @property
     def equipped_buses(self) -> list[Bus]:
@@ -385,7 +385,7 @@ class WordAddress(NamedTuple):
 
 class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     bus: str
-    signal: Literal["voltage", "current", "setpoint", "line", "at_floor", "at_ceiling"]
+    signal: Literal["voltage", "current", "setpoint", "line", "load", "at_floor", "at_ceiling"]
     to: str | None = None  # for a line: its far end, toward which its current counts
     address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire, from 0
     scale: Number = 1.0  # volts or amperes for each count
