@@ -207,7 +207,8 @@ class World(BaseWorld):
         for slot, box in enumerate(boxes):
             frames[slot] = box
         if node.is_plain() and not station.backlog:
-            station.sample = self.plant.sample(index, station.sample)
+            spare = None if node.keeps_samples() else station.sample
+            station.sample = self.plant.sample(index, spare)
             node.begin(round, station.sample)
             for box in boxes:
                 for datagram in box.first:

@@ -13,6 +13,8 @@ from typing import Final, final
 from gridsieve._native import memory, siphash, udp
 from gridsieve.control.modes import STEER
 from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.params import NEVER
+from gridsieve.control.policy import Policy
 from gridsieve.control.readings.entry import Entry
 from gridsieve.control.readings.flooding import Origin
 from gridsieve.control.readings.reading import Reading
@@ -105,7 +107,8 @@ def _parts(one: object) -> list[object]:
     if isinstance(one, Doubts):
         return [part for part in _referents(one) if isinstance(part, list) and not part]
     if isinstance(one, Neighbor):
-        return [one.message, one.holds]
+        has_previous = one.previous.round != NEVER  # only a user's policy is shown that
+        return [one.message, one.holds, *([one.previous] if has_previous else [])]
     if isinstance(one, list):
         return one if len(one) <= _LONGEST_LIST else []
     return _referents(one) if _use(one) == _WITH_PARTS else []
@@ -118,9 +121,8 @@ def _is_seldom_used(one: object) -> bool:
 def _use(one: object) -> int:
     use = _USES.get(type(one))
     if use is None:
-        followed = type(one).__module__.startswith(_FOLLOWED) and not isinstance(
-            one, _WITHOUT_PARTS
-        )
+        is_ours = type(one).__module__.startswith(_FOLLOWED) or isinstance(one, Policy)
+        followed = is_ours and not isinstance(one, _WITHOUT_PARTS)
         use = _SELDOM if isinstance(one, _SELDOM_USED) else _WITH_PARTS if followed else _ALONE
         _USES[type(one)] = use
     return use

@@ -191,7 +191,7 @@ class ControllerLoop:
                 obey(obeyed, round)
                 if inbox is None:  # it may have been hijacked
                     continue
-            sample = self._newest(round, sample, node.is_plain())
+            sample = self._newest(round, sample, not node.keeps_samples())
             untimely = sample is None or round - sample.round > TIMELY_ROUNDS
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
