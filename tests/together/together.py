@@ -27,7 +27,7 @@ from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
 from gridsieve.scenario.schedule import Schedule
-from gridsieve.tools.fuzz import cases
+from gridsieve.tools.fuzz import cases, hardware
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MOST_CONTROLLERS, ROUNDS = 10, 520
@@ -73,11 +73,15 @@ def draw(seed: int) -> Draw:
     drawn = (cases.generate_wide(1000 * seed + n, channels=True) for n in count())
     case = next(one for one in drawn if one.islands[0].size <= MOST_CONTROLLERS)
     case = api.resolve(case, rounds=ROUNDS)
+    if Random(f"together/{seed}/protection").random() < 0.4:
+        case = hardware.add_protection(case)
     found = Draw(scenarios.to_dict(case))
     tables, (island,) = found.tables, case.islands
     tables["island"].insert(0, {"name": "side", "controllers": 4, "degree": [3, 3]})
     found.features |= {event.do for event in case.events}
-    found.features |= {name for name in ("dynamics", "equipped_buses") if getattr(island, name)}
+    found.features |= {
+        name for name in ("dynamics", "equipped_buses", "relay_count") if getattr(island, name)
+    }
 
     def has(feature: str, chance: float) -> Random | None:
         random = Random(f"together/{seed}/{feature}")
@@ -211,6 +215,9 @@ def _check_energy(live: api.Run, island) -> None:
     shed = set()
     if island.equipped_buses:
         shed = set(live.frame("equipment", **where).query("shed > 0")["round"])
+    if island.relay_count:  # nor does the schedule know of open lines
+        opened = live.frame("protection", **where).dropna()
+        shed |= set(opened[opened["part"].str.contains(" to ")]["round"])
     now, sums = Schedule(live.scenario, island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)

@@ -183,6 +183,7 @@ def _lists(verdict: Verdict) -> Iterator[str]:
     for title, lines in (
         ("Liars:", liars),
         ("Energy:", balances),
+        ("Trips:", list(map(words.trip, verdict.trips))),
         ("Split:", [words.split(one) for island in verdict.islands for one in island.splits]),
         ("Dead, with no source:", [words.dead(*one) for one in verdict.dead_sections()]),
         ("Incidents:", incidents),

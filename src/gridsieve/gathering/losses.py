@@ -28,6 +28,7 @@ def gone(history: History, round_ms: float) -> Iterator[Gone]:
 def unseen(history: History, scenario: Scenario) -> Iterator[Gone]:
     """Backed-up rounds that a later start ran again, or that its plants have forgotten."""
     with_memory = {one.name for one in scenario.islands if one.plant or one.equipped_buses}
+    with_memory |= {one.name for one in scenario.islands if one.relay_count}
     for before, life in pairwise(history.incarnations.values()):
         if (host := life.host) != before.host or history.start is None:
             continue

@@ -205,6 +205,8 @@ def split(
         keyed["peaks"] = "bus"
     if any(island.records_own_loads for island in scenario.islands):
         keyed["own_loads"] = "bus"
+    if any(island.relay_count for island in scenario.islands):
+        keyed["protection"] = "part"
     if any(island.equipped_buses for island in scenario.islands):
         keyed["equipment"] = "bus"
     if "arrivals" in lacks.tables:  # they are rebuilt from the first lies

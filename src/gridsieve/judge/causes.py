@@ -1,4 +1,4 @@
-"""The five causes of promise 7.
+"""The causes of promise 7.
 
 `overload` and `weak_lines` are given only where no setpoints could have saved the grid. The others
 say what kept the controllers from acting, or from seeing.
@@ -22,9 +22,10 @@ _STEP_ROUNDS = 3
 
 def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array:
     """For each new cell that is ``out``: the first cause that applies, as an index, or -1."""
-    step = _step(chunk)[:, None]
+    step = steps(chunk)[:, None]
     found = np.where(step, CAUSES.index("step"), np.full(out.shape[1], -1))
-    dead = chunk.sections.dead[:, : out.shape[1]]  # only its own generation can drive it out
+    found = np.where(chunk.sections.dead[:, : out.shape[1]], CAUSES.index("tripped"), found)
+    dead = chunk.switched_off[:, : out.shape[1]]  # only its own generation can drive it out
     found = np.where(dead, CAUSES.index("held"), found)
     for flow in flows(chunk, np.flatnonzero(out.any(axis=1)) + chunk.new.start):
         rows, inside = flow.rows, flow.buses[:, : out.shape[1]]
@@ -45,7 +46,7 @@ def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array
         }
         own = np.select(np.broadcast_arrays(*masks.values()), [*map(CAUSES.index, masks)], -1)
         found[rows] = np.where(inside, own, found[rows])
-    return found[chunk.new]
+    return np.where(chunk.blamed[:, None], -1, found)[chunk.new]
 
 
 def _forced(chunk: Chunk, flow: SectionFlow, out: Array, is_short: Array) -> tuple[Array, Array]:
@@ -89,13 +90,13 @@ def _held(chunk: Chunk, flow: SectionFlow, should_give_more: Array) -> Array:
     return result
 
 
-def _step(chunk: Chunk) -> Array:
+def steps(chunk: Chunk) -> Array:
     jolts = [
         at
         for hit in chunk.setting.case.hits
         if hit.event.do in ("trip", "line", "restore") or hit.event.traits.moves_converter
         for at in (hit.start, hit.until)
     ]
-    jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
+    jolted = windows.lately(np.isin(chunk.rounds, jolts) | chunk.tripping, _STEP_ROUNDS)
     result: Array = jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP)
     return result

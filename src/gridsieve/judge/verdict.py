@@ -13,7 +13,7 @@ THINNED_WORDS: Final = "these rounds were thinned for the budget of disk"  # of 
 _EXIT_CODES: Final = {"broken": 1, "inconclusive": 3, "failed": 4}  # the gravest first
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
-Cause = Literal["overload", "held", "unseen", "weak_lines", "step"]
+Cause = Literal["overload", "held", "unseen", "weak_lines", "step", "tripped"]
 Fate = Literal["isolated", "left_out", "noticed", "unnoticed", "out_of_reach"]
 
 _RANKS: Final[list[Status]] = ["not_exercised", "held", "inconclusive", "broken"]
@@ -181,8 +181,9 @@ class Section(Struct):
     """Buses that closed lines join."""
 
     buses: list[str]  # by full name
-    dead: bool  # the scenario leaves it no source
+    dead: bool  # it has no source
     unserved_kwh: float = 0.0
+    tripped: bool = False  # it is dead only because relays have tripped
 
 
 class Split(Struct):
@@ -191,6 +192,23 @@ class Split(Struct):
     round: int
     until: int
     sections: list[Section]
+
+
+class Trip(Struct, kw_only=True):
+    """An overcurrent relay's opening."""
+
+    part: str  # a converter's full name, or those of a line's ends
+    bus: str  # that converter, or the line's start
+    round: int  # the first in which it was open
+    until: int | None = None  # the round in which a `restore` closed it
+    amperes: float | None = None  # the most while its time ran; None if those rows are missing
+    limit_a: float
+    after: str | None = None  # the part whose trip it followed
+    cause: Cause | None = None  # why the controllers could not have prevented it
+
+    @property
+    def preventable(self) -> bool:
+        return self.cause is None and self.amperes is not None
 
 
 class Liar(Struct, kw_only=True):
@@ -298,6 +316,7 @@ class IslandVerdict(Struct, kw_only=True):
     policy: str = ""
     energy: Energy | None = None
     splits: list[Split] = []
+    trips: list[Trip] = []  # by round
 
 
 class Expectation(Struct):
@@ -366,6 +385,10 @@ class Verdict(Struct, kw_only=True):
     @property
     def incident_count(self) -> int:
         return len(self.incidents) + self.unlisted_incidents
+
+    @property
+    def trips(self) -> list[Trip]:
+        return [trip for island in self.islands for trip in island.trips]
 
     def dead_sections(self) -> list[tuple[Split, Section]]:
         """Those with the most energy not served come first."""

@@ -15,7 +15,7 @@ MANIFEST = "manifest.sha256"
 DRAFT = ".gathering"
 TABLES = (
     # Folders of files, by island:
-    *("rounds", "plant", "buses", "peaks", "own_loads", "equipment"),
+    *("rounds", "plant", "buses", "peaks", "own_loads", "protection", "equipment"),
     *("claims", "arrivals", "scores"),
     # Single files:
     *("verdicts", "events", "lies", "links", "faults", "left_out"),

@@ -195,6 +195,9 @@ def check(
                 raise locate(key, number).error(f"joins bus {a!r} to itself")
     nodes = set(island.node_names)
     for number, line in enumerate(island.lines):
+        if line.trip_after_ms is not None and line.max_a is None:
+            cause = "missing; trip_after_ms has no meaning without it"
+            raise (locate("lines", number) / "max_a").error(cause)
         for name in line.watchers or ():
             if name not in nodes and name not in idle:
                 raise (locate("lines", number) / "watchers").unknown("node", name, nodes)

@@ -105,6 +105,9 @@ class Source(OwnConverter, kw_only=True):
     initial_soc: Chance | None = None  # its state of charge; left out, half
     round_trip_efficiency: Annotated[float, Meta(ge=0.1, le=1)] | None = None  # left out, 0.9
     mppt: bool | None = None  # it gives all of `max_kw` that the island can take
+    ramp_kw_per_s: Positive | None = None  # the fastest that its output can rise
+    trip_above: Annotated[float, Meta(gt=0, lt=1.5)] | None = None  # a share that trips it
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Bus(Source, kw_only=True):
@@ -129,6 +132,8 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True)
     ohm: Positive  # what controllers are told; the plant draws the true value
     inductance_uh: Size | None = None  # left out: by its resistance
     watchers: list[str] | None = None  # the nodes that see its breaker; left out, the nearest
+    max_a: Positive | None = None  # a current that trips its breaker
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Meter(OwnSensors, kw_only=True):
@@ -169,8 +174,18 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def equipped_buses(self) -> list[Bus]:
-        """Those with a battery, MPPT or a relay that sheds their loads, in ``bus_order``."""
-        return [bus for bus in self.bus_order if bus.capacity_kwh or bus.mppt or bus.shed_below]
+        """Those with a battery, MPPT, a ramp or a relay that sheds loads, in ``bus_order``."""
+        return [
+            bus
+            for bus in self.bus_order
+            if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s or bus.shed_below
+        ]
+
+    @property
+    def relay_count(self) -> int:
+        """How many of its converters and lines trip on overcurrent."""
+        settings = [bus.trip_above for bus in self.buses] + [line.max_a for line in self.lines]
+        return sum(setting is not None for setting in settings)
 
     @property
     def bus_order(self) -> list[Bus]:

@@ -283,7 +283,7 @@ def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:
         applies = np.zeros_like(wrong)
         for flow in sections:
             applies[flow.rows] |= getattr(flow, name)[:, None] & flow.buses[:, : wrong.shape[1]]
-        yield name, applies
+        yield name, applies & ~chunk.blamed[:, None]
 
 
 def _widened(chunk: Chunk, limit: Array | float) -> Array:

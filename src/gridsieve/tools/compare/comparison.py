@@ -285,6 +285,7 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
             "outside the limits": f"{unsafe_s:.2f} s{summed}, {incidents}"
             if unsafe_s is not None
             else _UNJUDGED,
+            **({"trips": ", ".join(one.part for one in verdict.trips)} if verdict.trips else {}),
             "energy not served": words.kwh(unserved_kwh(verdict)),
             "liars isolated": f"{count.isolated} of {count.liars}{count.in_hijacks}",
             "false alarms": str(verdict.false_alarms),

@@ -1,0 +1,35 @@
+# Protection, and whom a trip is laid to
+
+## The problem
+
+Nothing tripped on overcurrent, so a lie could overload a converter for ever and never cascade. Adding relays is easy. The hard part is the verdict: a trip ends the overload that `safe` would have counted, and then looks like a fault of the grid, which excuses all that follows.
+
+## The plant
+
+A relay acts on the schedule, as batteries do, so the static plant, the dynamic one and a user's own all obey it.
+
+Its whole state is in the plant's row: the rounds for which it has been over, and the round in which it tripped. A flag would not do. A new plant goes through all earlier events again, and an old `restore` would then reset a later trip.
+
+Lines between the same two buses open together, because the controllers see one breaker for them. One of two that opened alone would look like a lie about a line that carries current.
+
+## The judge
+
+| option | outcome |
+|---|---|
+| Treat a trip as an event. | Not built. A lie that blacks out the island would have the cause `overload`, and one that only trips a converter would pass. |
+| Let every trip break `safe`. | Not built. A ring that loses an overloaded tie and carries on is what protection is for. |
+| Use the causes of incidents. | Not built. They ask whether a share must pass `limits.share`, not whether it must pass 1.3, and know nothing of lines. |
+| Ask whether equal shares would have tripped it too. | Chosen. The controllers promise equal shares, and are not told the lines' settings. |
+
+In a mesh, the stated resistances can be a fifth off. So a line's fair current is its true one plus the change that the load flow gives.
+
+A wrong guess: a hijacked converter's trip was at first never the controllers' doing. Under plain averaging, a liar's messages dragged the other three down, its own converter took the load and tripped, and that excused the whole cascade. Now only an attack that moves the converter counts so.
+
+A `step` is no cause if the current was already above its fair value, by enough to matter, before the steps of the last 20 rounds. A lie that trips a relay within 20 rounds, while large loads also step, can still be laid to the step. Any blackout breaks `safe` all the same.
+
+## The ramp
+
+It limits only the rise. A floor as well would force a current on the bus when a load drops, and no rectifier does that.
+
+The ceiling lies one step above the last share. Had the table that in every round, the judge would take a genset for always at its limit, and ask nothing of its share. So it is recorded only while it binds.
+Noise alone makes it bind for a round or two. So it never counts against the island's capacity, and counts as a moving limit only after 20 rounds, if it began in a disturbed island.

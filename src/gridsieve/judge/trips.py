@@ -1,0 +1,156 @@
+"""The chain of an island's trips, and whether the controllers could have prevented each."""
+
+import numpy as np
+
+from gridsieve.judge import causes
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.energy import drawn
+from gridsieve.judge.load_flow import FULL, SectionFlow, flows
+from gridsieve.judge.scorecard import finite
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import NEVER, NOTICE, QUIET, Array
+from gridsieve.judge.verdict import Cause, Trip
+from gridsieve.scenario.protection import Relay
+
+
+class Trips:
+    """It must see each chunk before all else, as it tells the chunk of the controllers' trips."""
+
+    def __init__(self, setting: Setting) -> None:
+        self._setting = setting
+        self.all: list[Trip] = []  # by round
+        self._standing: dict[int, Trip] = {}  # by relay
+
+    def see(self, chunk: Chunk) -> None:
+        if not chunk.protection:
+            return
+        since = np.nan_to_num(chunk.protection["tripped_round"], nan=-1)
+        rows = np.flatnonzero(chunk.protection["present"].all(axis=1))
+        rows = rows[rows >= chunk.new.start]
+        standing = [
+            self._standing[at].round if at in self._standing else -1 for at in range(len(since.T))
+        ]
+        for row, at in np.argwhere(np.diff(since[rows], axis=0, prepend=[standing])).tolist():
+            if at in self._standing:
+                self._standing.pop(at).until = chunk.first + int(rows[row])
+            if (round := int(since[rows[row], at])) >= 0:
+                self._standing[at] = trip = self._trip(chunk, at, round, int(rows[row]))
+                self.all.append(trip)
+        for trip in self.all:
+            if trip.preventable:
+                chunk.blamed |= (trip.round <= chunk.rounds) & (
+                    chunk.rounds < (trip.until or NEVER)
+                )
+
+    def problems(self) -> list[str]:
+        return [
+            f"{trip.part} tripped in round {trip.round}, and the rounds before are not on record"
+            for trip in self.all
+            if trip.amperes is None
+        ]
+
+    def _trip(self, chunk: Chunk, at: int, round: int, row: int) -> Trip:
+        relay = self._setting.grid.relays[at]
+        earlier = [one for one in self._standing.values() if one.round < round]
+        reach = relay.rounds(self._setting.case.settings.round_ms) + QUIET
+        after = next((one.part for one in reversed(earlier) if round - one.round <= reach), None)
+        trip = Trip(
+            part=relay.name, bus=relay.bus, round=round, limit_a=relay.setting_a, after=after
+        )
+        recent = np.arange(max(row - QUIET, 0), row)
+        over = chunk.protection["over_rounds"][recent, at]
+        known = np.flatnonzero(~np.isnan(over))
+        if not len(known) or not over[known[-1]] >= 1:
+            return trip
+        timed = recent[known[-int(over[known[-1]]) :]]
+        trip.amperes = finite(np.abs(chunk.protection["current_a"][timed, at]).max())
+        if self._is_driven(relay, chunk.first + int(timed[-1])):
+            trip.cause = "held"
+        elif not any(one.preventable for one in earlier):
+            trip.cause = _lasting_cause(chunk, at, timed[-NOTICE:]) or _step(chunk, at, timed)
+        return trip
+
+    def _is_driven(self, relay: Relay, round: int) -> bool:
+        """Whether malware moves its converter. One that only lies in messages does not."""
+        return any(
+            hit.node == relay.name
+            and hit.event.traits.moves_converter
+            and hit.start <= round < hit.until
+            for hit in self._setting.case.hits
+        )
+
+
+def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
+    """Why the current would have been too great even if the controllers had done all they can."""
+    relay = chunk.setting.grid.relays[at]
+    forced: list[Cause] = []
+    for flow in _flows_at(chunk, relay, rows):
+        is_over = _fair_amperes(chunk, at, flow) >= FULL * relay.setting_a
+        some_held = (flow.converters & ~flow.free).any(axis=1)
+        pieces = np.where(flow.free, chunk.piece[flow.rows], np.nan)
+        apart = np.fmin.reduce(pieces, axis=1) < np.fmax.reduce(pieces, axis=1)
+        for row in range(len(flow.rows)):
+            if is_over[row] or not flow.free[row].any():
+                forced.append("held" if some_held[row] else "overload")
+            elif apart[row] and not _is_their_limit(chunk, relay):
+                forced.append("unseen")
+    return forced[-1] if 2 * len(forced) >= len(rows) else None
+
+
+def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
+    """Whether a step began it, and left them less time than the promises give them.
+
+    What the current was above its fair value before the step is of their making.
+    """
+    setting, relay = chunk.setting, chunk.setting.grid.relays[at]
+    rounds, onset = relay.rounds(setting.case.settings.round_ms), int(timed[0])
+    steps = causes.steps(chunk) | np.isin(chunk.rounds, setting.faults.start_ups)
+    is_urgent = _is_their_limit(chunk, relay) and chunk.started[onset]
+    if not steps[onset] or rounds > (NOTICE if is_urgent else QUIET):
+        return None
+    first = max(onset - NOTICE, 0)
+    before = first + int(steps[first:].argmax()) - 1
+    amperes, unfair_a = np.abs(chunk.protection["current_a"][:, at]), 0.0
+    if before >= 0 and chunk.plant_present[before].all():
+        for flow in _flows_at(chunk, relay, np.array([before])):
+            unfair_a = max(amperes[before] - _fair_amperes(chunk, at, flow)[0], 0.0)
+    return "step" if amperes[timed].min() - unfair_a >= FULL * relay.setting_a else None
+
+
+def _is_their_limit(chunk: Chunk, relay: Relay) -> bool:
+    """Whether controllers must prevent such a current whatever the shares."""
+    case = chunk.setting.case
+    if relay.lines:
+        return False
+    return (case.island.converters[relay.watches].trip_above or 0) >= case.settings.limits.share
+
+
+def _flows_at(chunk: Chunk, relay: Relay, rows: Array) -> list[SectionFlow]:
+    """Of the section that it is in, in each of these rounds."""
+    bus = chunk.setting.grid.names.index(relay.bus)
+    return [
+        SectionFlow(chunk, flow.rows[inside], flow.buses[inside])
+        for flow in flows(chunk, rows)
+        if (inside := flow.buses[:, bus]).any()
+    ]
+
+
+def _fair_amperes(chunk: Chunk, at: int, flow: SectionFlow) -> Array:
+    """The least that it would have carried, had the free converters shared equally."""
+    grid, rows, volts = chunk.setting.grid, flow.rows, chunk.setting.case.island.volts
+    relay, now = grid.relays[at], chunk.loads.conditions
+    which = relay.watches
+    if not relay.lines:
+        on_droop = flow.setpoints - flow.fair[-1].voltage[:, : len(grid.is_converter)]
+        on_droop = (on_droop / grid.sheet.droop).clip(now.min_share[rows], now.max_share[rows])
+        on_droop = (on_droop * np.sign(chunk.share[rows])).clip(0)  # it may have followed a sag
+        shares = [np.where(flow.free, one.share, on_droop)[:, which] for one in flow.fair]
+        return np.asarray(np.abs(shares).min(axis=0) * 1000 * grid.rating_kw[which] / volts)
+    # The stated resistances are not the true ones, so they tell only how the current would change.
+    closed = now.line_closed[rows]
+    given_kw = -drawn(now, chunk.bus_voltage)[rows] * flow.buses
+    given_kw[:, : len(grid.is_converter)] += chunk.share[rows] * grid.rating_kw * flow.converters
+    as_given = np.array([kw @ grid.impedance(on) for kw, on in zip(given_kw, closed, strict=True)])
+    more_kw = np.array([grid.flows(one.voltage - as_given, closed)[:, which] for one in flow.fair])
+    fair_a = chunk.protection["current_a"][rows, at] + more_kw * 1000 / volts
+    return np.asarray(np.abs(fair_a).min(axis=0))
