@@ -25,6 +25,8 @@ In a mesh, the stated resistances can be a fifth off. So a line's fair current i
 
 A wrong guess: a hijacked converter's trip was at first never the controllers' doing. Under plain averaging, a liar's messages dragged the other three down, its own converter took the load and tripped, and that excused the whole cascade. Now only an attack that moves the converter counts so.
 
+Equal shares alone blamed too much. Of 321 drawn runs, 92 had trips and 10 blamed the controllers. Nine of those were sections that had collapsed with every converter at its ceiling, or had a converter that was down or hijacked, where the load flow says little. So spent converters are a cause, and the free ones answer for another only if they let its voltage go.
+
 A `step` is no cause if the current was already above its fair value, by enough to matter, before the steps of the last 20 rounds. A lie that trips a relay within 20 rounds, while large loads also step, can still be laid to the step. Any blackout breaks `safe` all the same.
 
 ## The ramp

@@ -193,7 +193,7 @@ def test_a_ramp_that_controllers_keep_pressing_on_excuses_no_disagreement(tmp_pa
 def test_a_step_that_no_genset_can_follow_is_no_fault_of_the_controllers(tmp_path):
     built = site(load(250, "x", 2), each={"ramp_kw_per_s": 10}, load_kw=60, rounds=900)
     verdict = run(built, tmp_path).verdict
-    assert verdict.unsafe_incidents.keys() == {"overload"}
+    assert verdict.unsafe_incidents.keys() == {"overload", "held"}
 
 
 def test_the_keys_are_columns_too(tmp_path):

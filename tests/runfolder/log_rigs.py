@@ -67,7 +67,12 @@ def plant_rows(island, rounds, mark=0.0):
     names = ["voltage", "share", "sensed_voltage", "sensed_share", "followed"]
     values = {name: array("d", [at + mark, at + mark + 0.5]) for at, name in enumerate(names)}
     plant = SimpleNamespace(
-        **values, bus_voltage=array("d", [0.9 + mark]), peaks=b"", own_loads=b"", equipment=b""
+        **values,
+        bus_voltage=array("d", [0.9 + mark]),
+        peaks=b"",
+        own_loads=b"",
+        protection=b"",
+        equipment=b"",
     )
     data = b"".join(raw.plant_row(round, plant) for round in rounds)
     return Rows(island, PLANT, rounds[0], data)

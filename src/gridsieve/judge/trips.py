@@ -5,7 +5,7 @@ import numpy as np
 from gridsieve.judge import causes
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
-from gridsieve.judge.load_flow import FULL, SectionFlow, flows
+from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
 from gridsieve.judge.scorecard import finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER, NOTICE, QUIET, Array
@@ -86,15 +86,31 @@ def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
     forced: list[Cause] = []
     for flow in _flows_at(chunk, relay, rows):
         is_over = _fair_amperes(chunk, at, flow) >= FULL * relay.setting_a
+        is_over |= _is_beyond_them(chunk, relay, flow)
         some_held = (flow.converters & ~flow.free).any(axis=1)
         pieces = np.where(flow.free, chunk.piece[flow.rows], np.nan)
         apart = np.fmin.reduce(pieces, axis=1) < np.fmax.reduce(pieces, axis=1)
         for row in range(len(flow.rows)):
-            if is_over[row] or not flow.free[row].any():
+            if is_over[row]:
                 forced.append("held" if some_held[row] else "overload")
             elif apart[row] and not _is_their_limit(chunk, relay):
                 forced.append("unseen")
     return forced[-1] if 2 * len(forced) >= len(rows) else None
+
+
+def _is_beyond_them(chunk: Chunk, relay: Relay, flow: SectionFlow) -> Array:
+    """Where the free converters had nothing left to give, or are not to answer for this one.
+
+    They answer for one that is not free only if they let its voltage leave the limits needlessly.
+    """
+    rows, limits = flow.rows, chunk.setting.case.settings.limits.voltage
+    spent = ~flow.free.any(axis=1)
+    for at_limit in (chunk.at_ceiling, chunk.at_floor):
+        spent |= (at_limit[rows] | ~flow.free).all(axis=1) & flow.strained
+    if relay.lines:
+        return np.asarray(spent)
+    dragged = near_a_limit(chunk.voltage[rows, relay.watches], limits) & ~flow.overload
+    return np.asarray(spent | ~(flow.free[:, relay.watches] | dragged))
 
 
 def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
