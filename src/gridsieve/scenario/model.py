@@ -105,6 +105,9 @@ class Source(OwnConverter, kw_only=True):
     initial_soc: Chance | None = None  # its state of charge; left out, half
     round_trip_efficiency: Annotated[float, Meta(ge=0.1, le=1)] | None = None  # left out, 0.9
     mppt: bool | None = None  # it gives all of `max_kw` that the island can take
+    ramp_kw_per_s: Positive | None = None  # the fastest that its output can rise
+    trip_above: Annotated[float, Meta(gt=0, lt=1.5)] | None = None  # a share that trips it
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Bus(Source, kw_only=True):
@@ -129,6 +132,8 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True)
     ohm: Positive  # what controllers are told; the plant draws the true value
     inductance_uh: Size | None = None  # left out: by its resistance
     watchers: list[str] | None = None  # the nodes that see its breaker; left out, the nearest
+    max_a: Positive | None = None  # a current that trips its breaker
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Meter(OwnSensors, kw_only=True):
@@ -151,7 +156,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}  # handed to that policy
     plant: str | None = None  # "file.py:Class", in place of the built-in plant
     plant_options: dict[str, Any] = {}  # handed to that plant
-    own_loads: bool = False  # whether that plant's rows have the loads that it adds
+    own_loads: bool = False  # whether that plant's rows, or a rig's, have the loads that it adds
 
     @property
     def converters(self) -> list[Bus]:
@@ -165,12 +170,22 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def records_own_loads(self) -> bool:
-        return bool(self.plant) and self.own_loads
+        return self.own_loads
 
     @property
     def equipped_buses(self) -> list[Bus]:
-        """Those with a battery, MPPT or a relay that sheds their loads, in ``bus_order``."""
-        return [bus for bus in self.bus_order if bus.capacity_kwh or bus.mppt or bus.shed_below]
+        """Those with a battery, MPPT, a ramp or a relay that sheds loads, in ``bus_order``."""
+        return [
+            bus
+            for bus in self.bus_order
+            if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s or bus.shed_below
+        ]
+
+    @property
+    def relay_count(self) -> int:
+        """How many of its converters and lines trip on overcurrent."""
+        settings = [bus.trip_above for bus in self.buses] + [line.max_a for line in self.lines]
+        return sum(setting is not None for setting in settings)
 
     @property
     def bus_order(self) -> list[Bus]:
@@ -385,7 +400,7 @@ class WordAddress(NamedTuple):
 
 class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     bus: str
-    signal: Literal["voltage", "current", "setpoint", "line", "at_floor", "at_ceiling"]
+    signal: Literal["voltage", "current", "setpoint", "line", "load", "at_floor", "at_ceiling"]
     to: str | None = None  # for a line: its far end, toward which its current counts
     address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire, from 0
     scale: Number = 1.0  # volts or amperes for each count
