@@ -25,7 +25,7 @@ def inject(folder: Path, event: str) -> Answer:
         words += f", until {made.until}"
     words += injected.caveat()
     told = {"event": injected.number, "id": injected.id, "at": made.at, "nodes": made.named}
-    return Answer(told | {"silent_hosts": injected.silent}, words)
+    return Answer(told | {"silent_hosts": injected.silent, "begins": injected.begins}, words)
 
 
 @shell.command
