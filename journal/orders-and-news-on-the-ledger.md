@@ -38,6 +38,8 @@ A confirmed segment can hold observations from rounds that it does not count yet
 
 Host 0 tells of the whole fleet, but must not download every host's rows. So it asks each writer for *glances* at its segments, and reads the store itself only for a writer that does not answer or is fenced. Both ways run the same function. That also tells what a destroyed host had confirmed and never passed on.
 
+At first a host 0 that restarted read every log from its first segment. After all hosts had been replaced, that would have downloaded the whole run before the verdict was printed: at 14 bytes a controller-round, 12 GB for 10,000 controllers and 15 minutes. Now it reads only the last 40 segments of a writer that was there before it and does not answer. The live page still reads everything, since its feed and its marks rest on the whole run.
+
 Planned faults are no longer logged. The reader works them out from the scenario, the rounds that count, and the round in which each epoch says that it had an injected event. So an event is told once, and only if it ran.
 
 `explain` asks its host for a small run folder: the scenario, the keys, and the island's stores from its last checkpoint and the segments since. So it works on any host, and shows no store that a takeover would roll back. The stores that used to travel with each isolation are gone.

@@ -43,6 +43,8 @@ class Fleet:
 
 
 class Seat:
+    spread = 1
+
     def __init__(self, fleet, writer, index, alone):
         self.fleet, self.ledger, self.writer = fleet, fleet.ledger, writer
         self.index, self.alone, self.folder, self.answers = index, alone, Path(), True
@@ -52,7 +54,7 @@ class Seat:
         self.progress, self.reached = Mock(), {}
         self.desk = desk = Desk(fleet.model, self, self.progress, Verdicts(), 0.02, True)
         self.handlers = {following.TOPIC: desk._logs.answer, injector.TOPIC: desk._answer}
-        self.news = News(fleet.model, self, desk._logs, self.progress, set(), desk._event, 0.01)
+        self.news = News(fleet.model, self, desk._logs, self.progress, set(), 0.01)
         fleet.exits.callback(self.news.close)
 
     # As the product's seat.

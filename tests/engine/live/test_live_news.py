@@ -91,6 +91,20 @@ def test_a_segment_that_obeys_an_order_waits_until_the_ledger_here_has_that(host
     assert [one.kind for one in first.told(Mishap)] == ["cut", "trip"]
 
 
+@pytest.mark.parametrize(("answers", "told"), [(True, [10, 990]), (False, [990])])
+def test_a_host_0_that_restarts_downloads_only_the_end_of_a_silent_hosts_log(hosts, answers, told):
+    first, second, _ = hosts
+    enter(first, [1], Injected(TRIP))
+    second.log(1, 20, isolation(10), OrderPosted(150, 1, 1), orders=1)
+    for rounds in range(30, 1000, 10):
+        second.log(1, rounds, orders=1)
+    second.log(1, 1000, isolation(990), orders=1)
+    second.answers, again = answers, first.fleet.join(0)
+    assert [one.round for one in again.told(Isolated)] == told
+    assert [one.kind for one in again.told(Mishap)] == (["cut", "trip"] if answers else [])
+    again.progress.injected.assert_called_once_with(TRIP)
+
+
 def test_host_0_tells_which_hosts_are_gone_and_which_are_back(hosts, monkeypatch):
     monkeypatch.setattr(news, "SILENT_S", 3600.0)
     first, second, _ = hosts

@@ -65,7 +65,7 @@ class Desk:
     def open(self) -> Iterator[None]:
         """Leaving it tells the last news."""
         seat, told = self._seat, (self._progress, self._verdicts.announced)
-        news = News(self._scenario, seat, self._logs, *told, self._event, self._period_s)
+        news = News(self._scenario, seat, self._logs, *told, self._period_s)
         seat.serve(following.TOPIC, self._logs.answer)
         seat.serve(injector.TOPIC, self._answer)
         with ExitStack() as exits:
@@ -171,11 +171,6 @@ class Desk:
         with self._lock:
             self._book.read(self._seat.ledger)
             return list(self._book.agenda.events)
-
-    def _event(self, index: int) -> model.Event:
-        with self._lock:
-            self._book.read(self._seat.ledger)
-            return self._book.agenda.events[index]
 
     def _furthest(self, asking: bool = False) -> int:
         """The round of this host's cells. If it has none, it may be ``asking`` the others."""

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live.glances import WINDOW_ROUNDS, Excursion, Glance, Glancer
 from gridsieve.errors import SimulatorError
-from gridsieve.ledger.entries import Progress, Segment
+from gridsieve.ledger.entries import Progress
 from gridsieve.ledger.state import Island, Ledger, Span, Writer
 from gridsieve.ledger.store import Damaged
 from gridsieve.records import log
@@ -33,13 +33,16 @@ from gridsieve.scenario.model import Scenario
 TOPIC: Final = "glances"
 UNREADABLE: Final = (OSError, SimulatorError, Damaged)
 _AT_ONCE: Final = 64  # segments
+_RECALLED: Final = 40  # likewise: see ``Follower``
 _READERS: Final = 16
+_IDLE_S: Final = 0.15  # between two readings of another host's log
 _PATIENCE_S: Final = 0.05  # a log that takes longer to read is left for the next poll
 
 
 class Look(Struct):
     first: int  # segment
     with_rows: bool
+    is_recall: bool = False  # then only the log's end is worth a download
 
 
 def host_names(ledger: Ledger) -> list[str]:
@@ -58,15 +61,20 @@ class Logs:
         """To another host, about this one's log."""
         seat = self._seat
         writer, look = msgpack.decode(request, type=tuple[str, Look])
-        return msgpack.encode(self._read(seat.ledger.writers[writer], look))
+        return msgpack.encode(
+            self._read(seat.ledger.writers[writer], replace(look, is_recall=False))
+        )
 
     def glances(self, writer: Writer, look: Look) -> list[Glance]:
         """Raises one of ``UNREADABLE`` if neither its host nor the store has them."""
-        if writer.live and writer.id != self._seat.writer:
+        if writer.live and not self.is_own(writer):
             with suppress(OSError):
                 answer = self._seat.call(writer.id, TOPIC, msgpack.encode((writer.id, look)))
                 return msgpack.decode(answer, type=list[Glance])
         return self._read(writer, look)
+
+    def is_own(self, writer: Writer) -> bool:
+        return writer.id == self._seat.writer
 
     def spans(self, number: int) -> list[Span]:
         """The island's, with as much of its open epoch as is confirmed."""
@@ -115,14 +123,19 @@ class Logs:
                     return
 
     def _read(self, writer: Writer, look: Look) -> list[Glance]:
-        numbers = range(look.first, min(self._length(writer, look.first), look.first + _AT_ONCE))
-        segments: Iterator[Segment] = (self._seat.segment(writer.id, at) for at in numbers)
-        return [self._glancer.at(one, writer.index, look.with_rows) for one in segments]
+        length = self._length(writer, look.first)
+        first = max(look.first, length - _RECALLED) if look.is_recall else look.first
+        found = []
+        for number in range(first, min(length, first + _AT_ONCE)):
+            segment = self._seat.segment(writer.id, number)
+            found.append(self._glancer.at(segment, writer.index, look.with_rows))
+            found[-1].number = number
+        return found
 
     def _length(self, writer: Writer, known: int = 0) -> int:
         if writer.end is not None:
             return writer.end
-        if writer.id == self._seat.writer:
+        if self.is_own(writer):
             return self._seat.confirmed
         seat = self._seat
         length = seat.length(writer.id, known)
@@ -140,15 +153,27 @@ class _Log:
     waiting: deque[Glance] = field(default_factory=deque)
     reading: Future[list[Glance]] | None = None
     has_failed: bool = False  # the last reading
+    idle_until: float = 0.0  # on the monotonic clock
     grew_at: float = field(default_factory=time.monotonic)
 
 
 class Follower:
-    """For one thread. It follows the writers that it ``wants``, each from its first segment."""
+    """For one thread. It follows the writers that it ``wants``, each from its first segment.
+
+    But a run may be long. So of a writer that ``joined`` before that entry and does not answer,
+    only the last segments are read.
+    """
 
     def __init__(
-        self, scenario: Scenario, logs: Logs, wants: Callable[[Writer], bool], with_rows: bool
+        self,
+        scenario: Scenario,
+        logs: Logs,
+        wants: Callable[[Writer], bool],
+        *,
+        with_rows: bool = False,
+        joined: int = 0,
     ) -> None:
+        self._joined = joined
         self.progress: dict[int, Progress] = {}  # by island, as far as it has been passed on
         self._logs, self._wants, self._with_rows = logs, wants, with_rows
         self._numbers = {island.name: number for number, island in enumerate(scenario.islands)}
@@ -160,17 +185,26 @@ class Follower:
         self._readers.shutdown(wait=False, cancel_futures=True)
 
     def poll(self, ledger: Ledger, wait_s: float | None = _PATIENCE_S) -> list[Glance]:
-        """Each island's epochs come in order. A glance's ``progress`` has only what is new."""
+        """Each island's epochs come in order. A glance's ``progress`` has only what is new.
+
+        Another host is asked only as often as it has a segment, unless the ``wait_s`` is None.
+        """
         for writer in ledger.writers.values():
             if writer.id in self._followed or self._wants(writer):
-                self._ask(writer, self._followed.setdefault(writer.id, _Log()))
+                own = self._followed.setdefault(writer.id, _Log())
+                if (
+                    wait_s is None
+                    or time.monotonic() >= own.idle_until
+                    or self._logs.is_own(writer)
+                ):
+                    self._ask(writer, own)
         wait_for([one.reading for one in self._followed.values() if one.reading], wait_s)
         found: list[Glance] = []
         for own in self._followed.values():
             self._receive(own)
             while own.waiting and self._is_due(own.waiting[0], ledger):
                 found.append(self._counted(own.waiting.popleft()))
-                own.taken += 1
+                own.taken = found[-1].number + 1
         return found
 
     def is_behind(self, ledger: Ledger) -> bool:
@@ -187,7 +221,7 @@ class Follower:
 
     def _ask(self, writer: Writer, own: _Log) -> None:
         if own.reading is None and not own.waiting and own.taken != writer.end:
-            look = Look(own.taken, self._with_rows)
+            look = Look(own.taken, self._with_rows, not own.taken and writer.joined < self._joined)
             own.reading = self._readers.submit(self._logs.glances, writer, look)
 
     def _receive(self, own: _Log) -> None:
@@ -197,6 +231,8 @@ class Follower:
                 own.waiting += reading.result()
             except UNREADABLE:
                 own.has_failed = True
+            if len(own.waiting) < _AT_ONCE:
+                own.idle_until = time.monotonic() + _IDLE_S
             if own.waiting:
                 own.grew_at = time.monotonic()
 

@@ -85,6 +85,7 @@ class Glance(Struct):
     marks: list[Isolated | Marked] = []
     ran: list[Ran] = []
     excursions: list[Excursion] = []
+    number: int = 0  # of the segment
 
 
 class Outlook(Struct):

@@ -5,7 +5,7 @@ All of it comes from the ledger and from confirmed segments, so no failure can t
 
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Final
 
 from msgspec import msgpack
@@ -15,13 +15,14 @@ from gridsieve.engine.live.bulletin import ObservedFaults, PlannedFaults
 from gridsieve.engine.live.following import Follower, Logs, host_names
 from gridsieve.engine.live.glances import Glance, Sighting
 from gridsieve.engine.live.lag import Laggards
+from gridsieve.engine.live.orderbook import OrderBook
 from gridsieve.engine.progress import Detached
 from gridsieve.ledger.entries import Break, Fence, Progress, Strand
 from gridsieve.ledger.state import Ledger, Writer
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import Broken, Contact, Isolated, Marked, Mishap, Observation
 from gridsieve.records.segment import SegmentKey, StreamId
-from gridsieve.scenario.model import Event, Scenario
+from gridsieve.scenario.model import Scenario
 
 SILENT_S: Final = 3.0  # a host that lives adds to its log four times a second
 _NO_MARKS: Final = ("left_out", "counted")
@@ -38,7 +39,7 @@ def listed(names: list[str]) -> str:
 
 
 class News:
-    """For one thread. ``event`` gives an event by its index. Breaks are added to ``announced``."""
+    """For one thread. Breaks are added to ``announced``."""
 
     def __init__(
         self,
@@ -47,19 +48,18 @@ class News:
         logs: Logs,
         progress: Detached,
         announced: set[tuple[str, str]],
-        event: Callable[[int], Event],
         period_s: float,
     ) -> None:
         self._scenario, self._seat, self._progress = scenario, seat, progress
-        self._announced, self._event = announced, event
-        self._follower = Follower(scenario, logs, self._wants, with_rows=False)
+        self._announced, self._book = announced, OrderBook(scenario.events)
+        self._joined = len(seat.ledger)
+        self._follower = Follower(scenario, logs, self._wants, joined=self._joined)
         self._planned = PlannedFaults(scenario)
         self._crews: dict[StreamId, list[int]] = {}  # by cell, its hosts by seat
         self._observed: dict[SegmentKey, ObservedFaults] = {}  # by stream
         self._names: list[str] = []  # by host
         self._laggards = Laggards(self._names, period_s)
         self._entries = 0  # of the ledger, that have been read
-        self._joined = len(seat.ledger)
         self._epochs: dict[int, int] = {}  # by island
         self._since: dict[int, int] = {}  # likewise: the round from which it is followed here
         self._injected: set[int] = set()
@@ -86,7 +86,7 @@ class News:
             ledger = self._seat.ledger
             if not self._follower.is_behind(ledger):
                 return self.tell()
-            self._tell_logged(self._follower.poll(ledger, wait_s=SILENT_S), ledger)
+            self._tell_logged(self._follower.poll(ledger, wait_s=None), ledger)
 
     def _wants(self, writer: Writer) -> bool:
         """A run on one machine has told of its earlier starts itself."""
@@ -98,12 +98,13 @@ class News:
 
     def _tell_logged(self, glances: list[Glance], ledger: Ledger) -> None:
         self._names[:] = host_names(ledger)
+        self._book.read(ledger)
         for glance in glances:
             news: list[Observation] = [*self._starts(glance, ledger)]
             for crew in glance.crews:
                 self._crews[crew.cell] = crew.hosts(glance.host, self._names)
             for sighting in glance.sightings:
-                news += self._sighted(sighting)
+                news += self._sighted(sighting, glance.host)
             for progress in glance.progress:
                 rounds = range(self._since[progress.island], progress.rounds)
                 news += self._planned.due(progress.island, rounds, glance.host)
@@ -120,7 +121,9 @@ class News:
             if self._epochs.get(progress.island) != progress.epoch:
                 self._epochs[progress.island] = progress.epoch
                 self._begin(progress, ledger)
-                if progress.first_round:
+                if glance.number > progress.first_segment:
+                    self._recall(progress)
+                elif progress.first_round:
                     name = self._scenario.islands[progress.island].name
                     taken[progress.first_round].append(name)
         for round, names in taken.items():
@@ -136,17 +139,33 @@ class News:
                 self._since[progress.island] = span.rounds.stop
         self._since.setdefault(progress.island, 0)
 
-    def _sighted(self, sighting: Sighting) -> Iterator[Observation]:
-        stream, crew = sighting.stream, self._crews[sighting.stream.cell]
+    def _recall(self, progress: Progress) -> None:
+        """The epoch is followed from its middle. What is told of it rests on the events before."""
+        self._since[progress.island] = progress.rounds
+        own = [one for one in self._book.entered if progress.island in one.islands]
+        for entered in own[: progress.orders]:
+            if entered.changes:
+                self._planned.post(
+                    seen.OrderPosted(entered.event.at, entered.number, progress.island),
+                    entered.event,
+                )
+                self._tell_injected(entered.number)
+
+    def _tell_injected(self, number: int) -> None:
+        if number not in self._injected:
+            self._injected.add(number)
+            self._progress.injected(self._book.agenda.events[number])
+
+    def _sighted(self, sighting: Sighting, owner: int) -> Iterator[Observation]:
+        stream = sighting.stream
+        crew = self._crews.get(stream.cell) or [owner] * self._seat.spread  # as it is recalled
         faults = self._observed.setdefault(stream, ObservedFaults(crew[stream.seat], crew))
         yield from faults.among(sighting.seen)
         for one in sighting.seen:
             match one:
                 case seen.OrderPosted() if one.round < self._scenario.rounds:
-                    self._planned.post(one, event := self._event(one.order))
-                    if one.order not in self._injected:
-                        self._injected.add(one.order)
-                        self._progress.injected(event)
+                    self._planned.post(one, self._book.agenda.events[one.order])
+                    self._tell_injected(one.order)
                 case seen.Behind():
                     self._laggards.add(one, crew, time.monotonic())
                 case seen.SlowCode(awaited=False):
@@ -189,12 +208,14 @@ class News:
             self._progress.lagging(words)
         known = [(one, ledger.islands[one.island]) for one in self._follower.progress.values()]
         going = [
-            progress.rounds
+            (island.owner == self._seat.writer and self._seat.index > 0, progress.rounds)
             for progress, island in known
             if island.owner is not None and self._follower.follows(island.owner)
         ]
+        # A guest goes by its own islands, if it has any.
+        rounds = [at for is_own, at in going if is_own] or [at for _, at in going]
         ended = (progress.rounds for progress, island in known if island.ended)
-        self._slowest = max(self._slowest, min(going or ended, default=0))
+        self._slowest = max(self._slowest, min(rounds or ended, default=0))
         if known:
             self._progress.advanced(self._slowest)
 
