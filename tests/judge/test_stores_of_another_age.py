@@ -109,7 +109,7 @@ def test_a_run_that_ends_while_its_logs_are_listed_is_explained_from_its_tables(
 ):
     run = calm(tmp_path / "run", HIJACK, rounds=100)
     (run.path / manifest.FILE_NAME).unlink(missing_ok=True)
-    path, entries = log.Log(run.path, 0, 0, sync=False).path, log.entries
+    path, entries = log.Log(run.path, 0, sync=False).path, log.entries
 
     def end_first(listed):
         manifest.write(run.path, sync=False)

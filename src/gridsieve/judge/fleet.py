@@ -150,6 +150,9 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     has_length = not (run.open_ended or scenario.open_ended)
     planned = f" of {scenario.rounds}" if has_length and run.rounds_run < scenario.rounds else ""
     how_far = f"after {run.rounds_run}{planned} rounds"
+    if run.island_rounds and run.rounds_run >= scenario.rounds and has_length:
+        least = min(run.island_rounds, key=run.island_rounds.__getitem__)
+        how_far = f"after {run.island_rounds[least]} of {scenario.rounds} rounds on {least}"
     problems = [*map(str, damage), *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (outcomes or not damage):
         problems.append(f"the run stopped {how_far}")
@@ -190,8 +193,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     notes += [note for outcome in outcomes for note in outcome.notes][:_NAMES]
     if stopped and outcomes:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
-        if (least := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
-            notes.append(f"Not all islands got that far: {least.verdict.name} ran {least.rounds}.")
+        if (last := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
+            notes.append(f"Not all islands got that far: {last.verdict.name} ran {last.rounds}.")
     for at, host in enumerate(run.hosts):
         if host.ran_until:
             notes.append(

@@ -1,6 +1,6 @@
 """What ``run.json`` says of a run's machines and its pace."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 from pathlib import Path
@@ -89,15 +89,15 @@ def _last_epochs(cell: Cell) -> list[Epoch]:
 
 def takeovers(run: RunInfo) -> list[str]:
     """A line for each time that islands went on from a host which had failed."""
-    counts = Counter[tuple[int, str, str]]()
+    moved: dict[tuple[int, str, str], set[str]] = defaultdict(set)
     for cell in run.cells:
         for before, epoch in pairwise(cell.epochs):
             if 0 in before.lost:
-                counts[epoch.first_round, before.hosts[0], epoch.hosts[0]] += len(cell.islands)
+                moved[epoch.first_round, before.hosts[0], epoch.hosts[0]].update(cell.islands)
     return [
-        f"{old} failed, and {count} of its islands went on from round {round} on {new}. "
+        f"{old} failed, and {len(islands)} of its islands went on from round {round} on {new}. "
         f"Whatever it had run of them from that round on is void."
-        for (round, old, new), count in sorted(counts.items())
+        for (round, old, new), islands in sorted(moved.items())
     ]
 
 

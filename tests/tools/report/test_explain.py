@@ -324,7 +324,7 @@ def going_on(run, tmp_path, injected=()):
     del plan.events[len(plan.events) - len(added) :]
     (folder / "scenario.toml").write_text(dumps(plan))
     segment = Segment(SegmentKey(0, 0, 0), plan.rounds)
-    log.Log(folder, 0, 0, sync=False).append(log.encode("a run", segment))
+    log.Log(folder, 0, sync=False).append(log.encode("a run", segment))
     ledger = [entries.Start(id := "0" * 16, {}, [4]), entries.Join(id, Voter("0", id, id), 4)]
     ledger += [
         entries.Order(id, str(at), [0], msgspec.msgpack.encode(one)) for at, one in enumerate(added)
