@@ -112,7 +112,7 @@ def live(seed, scratch):
     options = ["--resume", "--policy", policy := draw.choice(["screened"] * 3 + ["trim"])]
     count = 1 if fault == "one machine" else 3
     if count > 1:
-        options += ["--hosts", ",".join(NAMES), "--port", free_port(), "--wait", 4]
+        options += ["--hosts", ",".join(NAMES), "--port", free_port(), "--wait", 8]
         options += draw.choice([[], ["--spread"]])
         options += draw.choice([[], ["--store", scratch / "store"]])
 
@@ -122,7 +122,7 @@ def live(seed, scratch):
     def strike(victim):
         if fault == "frozen":
             parts[victim].signal_all(signal.SIGSTOP)
-            time.sleep(draw.uniform(0.3, 8))
+            time.sleep(draw.uniform(0.3, 16))
             return parts[victim].signal_all(signal.SIGCONT)
         parts[victim].signal_all(signal.SIGTERM if fault == "given notice" else signal.SIGKILL)
         parts[victim].process.wait()
@@ -167,7 +167,7 @@ def campaign(trial, seeds, count):
             try:
                 found = trial(seed, Path(scratch))
             except Exception as error:
-                found = {f"WRONG end: {error!r:.300}": 1}
+                found = {f"WRONG end: {error!r:.100}": 1}
             if wrong := [name for name, value in found.items() if value and "WRONG" in name]:
                 print(seed, wrong, shutil.copytree(scratch, f"seed-{seed}"), flush=True)
             return found
@@ -204,7 +204,7 @@ if __name__ == "__main__":
         case "thin", first, last:
             campaign(thinned, range(int(first), int(last)), None)
         case "hosts", first, last:
-            campaign(live, range(int(first), int(last)), workers.cores() + 1)
+            campaign(live, range(int(first), int(last)), workers.cores() // 2)
         case "replay", source, *stride:
             follower.STRIDE_ROUNDS = int(stride[0]) if stride else follower.STRIDE_ROUNDS
             with TemporaryDirectory() as folder:
