@@ -16,7 +16,9 @@ With `--spread`, a cell was a fixed group of hosts with one clock, and each had 
 | Its controllers join the running cell on another host. | Every neighbor must learn a new port, the plant links must be made anew, and the judge needs a node's home by round. |
 | **Its controllers stay down until the ledger gives it up. The owner then releases the islands, and a new crew takes them.** | Chosen. The crash is as real as before, and the rest is the one takeover that exists anyway. The price is that the island's other controllers restart too, in no grid time. |
 
-That removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
+An event that finds all its nodes down with a helper runs late, [like one in a gap](restoring-an-island.md#on-its-own-disk). Without that, 3 of the first 14 random runs with faults were inconclusive for a crash or a pause that never happened.
+
+The choice removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
 
 ## The owner calls
 

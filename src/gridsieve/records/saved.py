@@ -5,11 +5,12 @@ The writes of later rounds are kept apart, since those may turn out to be void.
 """
 
 from collections import defaultdict, deque
+from collections.abc import Mapping
 
 from gridsieve.records import raw, store
 from gridsieve.records.observations import Prolonged, Snapshot, Stored
 from gridsieve.records.segment import PLANT, Pages, Rows, Saved
-from gridsieve.scenario.model import Island
+from gridsieve.scenario.model import Event, Island
 from gridsieve.system.rounds import NEVER
 
 
@@ -21,7 +22,9 @@ class IslandState:
         self.snapshot: bytes | None = None
         self.snapshot_round = NEVER
         self.prolonged: dict[int, Prolonged] = {}  # by event, until each is over
-        self._row_bytes = raw.plant_size(island)
+        self.away: dict[str, int] = {}  # as in ``Saved``
+        self._island, self._row_bytes = island, raw.plant_size(island)
+        self._first = 0  # the round in which its epoch has begun
         self._rows: dict[int, bytes] = {}  # the plant's, by round
         self._stores: dict[int, Pages] = defaultdict(dict)
         self._early: dict[int, Pages] = {}
@@ -34,6 +37,7 @@ class IslandState:
         for place, pages in saved.pages.items():
             self._write(place, pages)
         self._early |= saved.early
+        self.away = dict(saved.away)
         self.prolonged = {one.event: one for one in saved.prolonged}
         self._ahead.clear()
         for seen in saved.ahead:
@@ -54,9 +58,15 @@ class IslandState:
         """From a running worker. It takes effect once its round counts."""
         self._ahead[seen.place if isinstance(seen, Stored) else PLANT].append(seen)
 
-    def advance(self, rounds: int) -> Saved:
-        """Let the rounds before this one count. Returns what that has changed."""
+    def advance(self, rounds: int, delivered: Mapping[str, int]) -> Saved:
+        """Let the rounds before this one count. Returns what that has changed.
+
+        ``delivered`` has, by node, how far the records of its helper go.
+        """
         changes = Saved(self.number)
+        if rounds > self._first:
+            ends = ((node, delivered.get(node, rounds)) for node in self._island.nodes)
+            self.away = {node: end for node, end in ends if end < rounds}
         for place, ahead in self._ahead.items():
             while ahead and ahead[0].round < rounds:
                 seen = ahead.popleft()
@@ -71,8 +81,11 @@ class IslandState:
         self._forget_rows(rounds)
         return self._with_the_rest(changes)
 
-    def go_on_from(self, first: int) -> None:
-        """The rows and writes of this round and of later ones are void."""
+    def go_on_from(self, first: int, counted: int) -> None:
+        """The rows and writes from that round on are void. The log ends after ``counted``."""
+        if counted < first:
+            self.away.setdefault(self._island.name, counted)
+        self._first = first
         self._rows = {round: row for round, row in self._rows.items() if round < first}
         self._forget_rows(first)
         for place, ahead in self._ahead.items():
@@ -80,6 +93,12 @@ class IslandState:
                 if isinstance(seen, Stored) and seen.round < first:
                     self._store(place, seen, Saved(self.number))
         self._ahead.clear()
+
+    def has_missed(self, event: Event, begin: int) -> bool:
+        """Whether all who carry it out have run no round that counts since its beginning."""
+        all_since = self.away.get(self._island.name, self._first)
+        actors = event.actors_on(self._island)
+        return all(min(self.away.get(actor, all_since), all_since) <= begin for actor in actors)
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
@@ -107,6 +126,7 @@ class IslandState:
     def _with_the_rest(self, saved: Saved) -> Saved:
         """What each segment repeats."""
         saved.snapshot_round, saved.prolonged = self.snapshot_round, [*self.prolonged.values()]
+        saved.away = dict(self.away)
         ahead = (seen for own in self._ahead.values() for seen in own)
         saved.ahead = [seen for seen in ahead if isinstance(seen, Stored)]
         return saved

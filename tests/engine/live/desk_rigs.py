@@ -132,7 +132,7 @@ class Cell:
         self.go_to(round)
         configs = Mock(order=lambda number, amendments: Posted(number, {island: amendments}, {}))
         if self.dispatcher.has_rounds():
-            self.posted += self.dispatcher.brief(configs, first, [])
+            self.posted += self.dispatcher.brief(configs, [])
             self.dispatcher.attach(configs, Mock(clock=self.clock, post=self.posted.append))
 
     def go_to(self, round):

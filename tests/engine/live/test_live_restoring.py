@@ -42,6 +42,7 @@ class Epoch:
     def __init__(self, folder, duty=None, before=None):
         self.duty = duty = duty or Duty(0, None, False, [], [], False)
         self.restored = restore(folder, MODEL, {0: duty}, before and before.payloads)
+        self.state = self.restored.states[0]
         self.round = first = self.restored.first
         start = Start(engine="live", first_round=first, epochs={0: duty.epoch})
         self.recorder = Recorder(part_of(MODEL, folder), self.restored.states, first, start)
@@ -99,7 +100,7 @@ def test_after_any_segment_the_stores_and_the_plant_are_as_of_its_last_round(tmp
     for segment, span in enumerate(old.spans[1:], 1):
         new = old.taken_over(tmp_path / "new", segment)
         first = new.restored.first
-        assert first == new.restored.since == span.rounds.stop
+        assert first == span.rounds.stop and not new.state.away
         assert new.images[first] == old.images[first] and not new.writer.found.damaged
         assert new.restored.left_off[0].rows == [Rows(0, PLANT, first - 1, plant_row(first - 1))]
         new.drive.close()
@@ -126,7 +127,9 @@ def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path
     old = Epoch(tmp_path).run(4, writes=1.0)
     new = old.taken_over(tmp_path, segment=2, own_disk=own_disk)
     first = old.round if own_disk else 50 - AHEAD
-    assert (new.restored.since, new.restored.first) == (50 - AHEAD, first)
+    assert new.restored.first == first
+    away = {ISLAND.name: 50 - AHEAD} if own_disk else {}
+    assert new.state.away == new.taken_over(tmp_path / "at once").state.away == away
     assert new.images[first] == old.images[first]
     assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
 
@@ -176,5 +179,5 @@ def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):
     old = Epoch(tmp_path / "old")
     old.recorder.add(late := Prolonged(0, 3, 0, 30))
     old.run(2)
-    assert old.taken_over(tmp_path / "new", segment=1).restored.prolonged == [late]
-    assert old.taken_over(tmp_path / "new", segment=2).restored.prolonged == []
+    assert old.taken_over(tmp_path / "new", segment=1).state.prolonged == {3: late}
+    assert old.taken_over(tmp_path / "new", segment=2).state.prolonged == {}

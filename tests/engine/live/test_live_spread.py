@@ -11,6 +11,7 @@ from gridsieve.control.wire.keys import Keyring
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.processes.spool import Spool
+from gridsieve.records import log
 
 LIAR, SECOND_HOSTS = "isle-0/0", {"isle-0/1", "isle-0/4"}
 NODES = {f"isle-0/{place}" for place in range(6)}
@@ -79,6 +80,25 @@ def test_a_lost_helpers_controllers_are_down_until_a_new_crew_has_their_stores(
 
 
 @pytest.mark.serial
+def test_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
+    brief = {"at": 150, "until": 165}
+    pause = {"do": "pause", "nodes": ["isle-0/4"]}
+    events = hijack(0, "isle-0/1") | brief, pause | brief
+    write("open_ended = true\n" + scenario(ENDLESS, *events, controllers=6))
+    first, second, _ = (part(at, 3, "--spread") for at in range(3))
+    first.logs(20)
+    assert second.kill(first) < brief["at"]
+    first.logs(brief["until"])
+    part(1, 3, "--spread")
+    first.says("isle-0/1 isolated")
+    first.logs(first.logged() + 60)
+    operator.stop(first.out)
+    first.ends(0)
+    back = first.manifest["cells"][0]["epochs"][-1]["first_round"]
+    assert min(round for round in first.rounds_of("isle-0/4") if round > 150) >= back + 15
+
+
+@pytest.mark.serial
 def test_a_helper_that_is_told_to_leave_costs_no_round(crew):
     first, second, _ = crew()
     second.signal_all(signal.SIGTERM)
@@ -106,6 +126,8 @@ def test_records_that_a_cut_has_held_up_come_later(crew, patched, tmp_path):
     first.logs(first.logged() + 200)
     event = operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.1}).event
     first.logs(event.at + 10)
+    helpers = (one for key, one in log.index([first.out]).items() if key.seat == 1)
+    assert max(one.outline().rounds for one in helpers) < event.at - 100
     (tmp_path / "cut").unlink()
     assert len(finish(first, 0)) == 1 and not missing(first)
 

@@ -116,7 +116,7 @@ class Cell(Thread):
         self._until(crew.has_ports, self._check_start)
         ports = [startup.ports, *crew.ports()]
         configs = Configs(part, ports, restored.left_off)
-        early = self._dispatcher.brief(configs, restored.since, restored.prolonged)
+        early = self._dispatcher.brief(configs, restored.states.values())
         crew.spawn(ports)
         group = startup.spawn(configs, early)
         start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed

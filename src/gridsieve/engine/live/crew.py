@@ -48,8 +48,8 @@ def muster(host: Host, islands: list[int], helpers: list[str]) -> dict[str, str]
 
 
 class _Helper:
-    def __init__(self, writer: str, stores: list[Saved], first: int) -> None:
-        self.writer, self.stores = writer, stores
+    def __init__(self, writer: str, nodes: list[str], stores: list[Saved], first: int) -> None:
+        self.writer, self.nodes, self.stores = writer, nodes, stores
         self.status = Status()
         self.has_news = Event()
         self.deliveries: SimpleQueue[Delivery] = SimpleQueue()
@@ -85,8 +85,10 @@ class Crew:
 
     def invite(self, states: dict[int, IslandState]) -> None:
         """Have the helpers put their controllers' stores in place, and bind their ports."""
+        part, hosts = self._part, self._part.hosts()
         for seat, writer in enumerate(self._charter.crew[1:], 1):
-            helper = _Helper(writer, list(_stores(self._part, seat, states)), self._charter.first)
+            stores = list(_stores(part, seat, states))
+            helper = _Helper(writer, hosts[seat].nodes, stores, self._charter.first)
             self._helpers.append(helper)
             Thread(target=self._direct, args=(helper,), name="crew", daemon=True).start()
 
@@ -128,7 +130,7 @@ class Crew:
             while not helper.deliveries.empty():
                 delivery = helper.deliveries.get()
                 recorder.add(*delivery.stored)
-                recorder.add_frames(delivery.frames)
+                recorder.add_frames(delivery.frames, helper.nodes, delivery.rounds)
                 helper.rounds = math.inf if delivery.is_last else delivery.rounds
         return min((one.rounds for one in self._helpers if one.is_in_touch()), default=math.inf)
 

@@ -1,7 +1,7 @@
 """Has the workers of one cell obey the ledger's orders."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from threading import RLock
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedCl
 from gridsieve.records import orders
 from gridsieve.records.observations import Observation, OrderPosted, Prolonged
 from gridsieve.records.orders import End, Stop
+from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event, Scenario
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
@@ -76,15 +77,13 @@ class Dispatcher:
             ends = (self._end(stop, self._first) for stop in self._book.stops)
             return min(ends, default=self._rounds) > self._first
 
-    def brief(self, configs: Configs, since: int, prolonged: list[Prolonged]) -> list[Order]:
-        """The events so far. They may be many, so they are made ready before the clock is set.
-
-        No rounds count ``since`` that one. Earlier epochs have ``prolonged`` those events.
-        """
+    def brief(self, configs: Configs, states: Iterable[IslandState]) -> list[Order]:
+        """The events so far. They may be many, so they are made ready before the clock is set."""
         with self._lock:
             early, self._early = [*self._early, *self._take(self._first)], []
-            if since < self._first or prolonged:
-                early += self._overdue(since, {(one.event, one.island): one for one in prolonged})
+            for state in states:
+                if state.away or state.prolonged:
+                    early += self._overdue(state)
         for number, amendments in early:
             self.forward(number, amendments)
         return [configs.order(number, amendments) for number, amendments in early]
@@ -191,25 +190,22 @@ class Dispatcher:
         self._add(Prolonged(soonest, number, island, until))
         return replace(event, until=until)
 
-    def _overdue(
-        self, since: int, prolonged: dict[tuple[int, int], Prolonged]
-    ) -> Iterator[tuple[int, list[Amendment]]]:
-        """The events that fell into the rounds which do not count, or are still running late.
+    def _overdue(self, state: IslandState) -> Iterator[tuple[int, list[Amendment]]]:
+        """The events that found nobody to carry them out, or are still running late.
 
         The workers have each as it was planned too, so this one needs a rank of its own.
         """
+        island = state.number
         for number, event in enumerate(self._book.agenda.events):
-            parts = event.by_island()
-            for island, name in self._names.items():
-                if name not in parts or (number, island) in self._late:
-                    continue
-                part, late = parts[name], prolonged.get((number, island))
-                if (event.at if late is None else late.round) >= since:
-                    part = self._prolonged(part, number, island, self._first)
-                elif late is not None and late.until > self._first:
-                    part = replace(part, until=late.until)
-                if part.until != event.until:
-                    yield number, [Amendment(number, -1 - number, part)]
+            part, late = event.by_island().get(self._names[island]), state.prolonged.get(number)
+            if part is None or (number, island) in self._late:
+                continue
+            if state.has_missed(part, event.at if late is None else late.round):
+                part = self._prolonged(part, number, island, self._first)
+            elif late is not None and late.until > self._first:
+                part = replace(part, until=late.until)
+            if part.until != event.until:
+                yield number, [Amendment(number, -1 - number, part)]
 
     def _log(self, entered: Entered, soonest: int) -> None:
         at = entered.event.at

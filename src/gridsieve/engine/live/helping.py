@@ -128,7 +128,8 @@ class Share(Thread):
                 raise Dismissed
             self._obey(configs, group)
             if supervision.tick():
-                self._deliver(recorder.cut(supervision.rounds)[0], supervision.rounds)
+                self._rounds = supervision.rounds
+                self._deliver(recorder.cut(self._rounds)[0])
             startup.advise(supervision.rounds)
         startup.advise(math.inf)
         supervision.finish()
@@ -157,9 +158,10 @@ class Share(Thread):
             for island in event.by_island():
                 self._recorder.add(OrderPosted(max(event.at, soonest), number, numbers[island]))
 
-    def _deliver(self, frames: list[bytes], rounds: int = 0, is_last: bool = False) -> None:
+    def _deliver(self, frames: list[bytes], is_last: bool = False) -> None:
+        delivery = Delivery(self._rounds, frames, self._recorder.take_stored(), is_last)
         with self._lock:
-            self._deliveries.append(Delivery(rounds, frames, self._recorder.take_stored(), is_last))
+            self._deliveries.append(delivery)
 
     def _addresses(self) -> dict[str, str]:
         while True:

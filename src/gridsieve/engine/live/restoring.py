@@ -14,7 +14,7 @@ from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
 from gridsieve.records import log, raw, rounding, store
 from gridsieve.records.files import RealFile
-from gridsieve.records.observations import DiskFound, Observation, Prolonged, StoreFound
+from gridsieve.records.observations import DiskFound, Observation, StoreFound
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import PLANT
@@ -27,14 +27,9 @@ Payloads = Callable[[str, range], Iterable[bytes]]  # of a writer's segments
 
 class Restored(NamedTuple):
     first: int  # the round in which the islands go on
-    since: int  # the first without rows. It is earlier if this disk's stores are ahead of the log.
     states: dict[int, IslandState]
     found: list[Observation]  # what the stores hold
     left_off: dict[int, LeftOff] | None  # none at the run's start
-
-    @property
-    def prolonged(self) -> list[Prolonged]:
-        return [one for state in self.states.values() for one in state.prolonged.values()]
 
 
 def restore(
@@ -48,13 +43,13 @@ def restore(
     for number in (number for number, duty in duties.items() if duty.own_disk):
         first = max([first, *_keep_newer(folder, scenario, states[number])])
     for state in states.values():
-        state.go_on_from(first)
+        state.go_on_from(first, since)
     put_back(folder, scenario, states.values())
     if not first:
-        return Restored(first, since, states, [], None)
+        return Restored(first, states, [], None)
     left_off = {number: _left_off(scenario, state, first) for number, state in states.items()}
     with_rows = {number: one for number, one in left_off.items() if one.rows}
-    return Restored(first, since, states, [*found(scenario, states.values(), first)], with_rows)
+    return Restored(first, states, [*found(scenario, states.values(), first)], with_rows)
 
 
 def put_back(folder: Path, scenario: Scenario, states: Iterable[IslandState]) -> None:

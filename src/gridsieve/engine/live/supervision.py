@@ -38,7 +38,7 @@ class Supervision:
         clock = group.clock
         self.rounds = int(clock.first)  # that all have run, before any failure
         self.failure: SimulatorError | None = None  # the first: a broken plug-in fails many alike
-        on_time = Pace(clock.first, clock.first * clock.period, 1.0)
+        on_time = Pace(clock.first, float(clock.first) * clock.period, 1.0)
         self._lag = LagWatch(clock.period, part.host, on_time)
         self._looked = time.monotonic()
         self._cut_due = self._looked + SEGMENT_S
