@@ -226,3 +226,8 @@ def _home_secret() -> Path:
             with suppress(FileExistsError):  # another host was quicker, and its secret stands
                 os.link(draft.name, path)
     return path
+
+
+def kind_of_store(hosts: Hosts) -> str:
+    """A run stays in its kind. A folder's copy of the ledger must never pass for the ledger."""
+    return "shared" if hosts.store is not None else "folder" if hosts.is_alone else "disks"

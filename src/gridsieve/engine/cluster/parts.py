@@ -7,8 +7,7 @@ from pathlib import Path
 
 from msgspec import Struct, json
 
-from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.stores import kind_of_store
+from gridsieve.engine.cluster.hosts import Hosts, kind_of_store
 from gridsieve.engine.cluster.terms import STORE, Out
 from gridsieve.errors import InputError
 from gridsieve.gathering import sources

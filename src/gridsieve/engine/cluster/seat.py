@@ -23,11 +23,11 @@ from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
 from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.holdings import AT_WORK
-from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts
+from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts, kind_of_store
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
 from gridsieve.engine.cluster.parting import NEEDED, Parting
-from gridsieve.engine.cluster.stores import kind_of_store, open_store
+from gridsieve.engine.cluster.stores import open_store
 from gridsieve.errors import InputError, MachineError, Superseded
 from gridsieve.ledger.entries import Entry, Order, Segment, Start, Takeover, Verdict
 from gridsieve.ledger.log import Report, is_ended, read_segment

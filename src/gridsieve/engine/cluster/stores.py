@@ -57,11 +57,6 @@ class _OwnStore(Mirror):
         return found
 
 
-def kind_of_store(hosts: Hosts) -> str:
-    """A run stays in its kind. A folder's copy of the ledger must never pass for the ledger."""
-    return "shared" if hosts.store is not None else "folder" if hosts.is_alone else "disks"
-
-
 def shared_store(place: str) -> Store:
     if place.startswith("s3://"):
         from gridsieve.ledger.bucket import BucketStore
