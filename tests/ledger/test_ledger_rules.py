@@ -158,6 +158,16 @@ def test_a_late_host_takes_islands_only_from_overloaded_ones(capacity, moved):
         assert (ledger.islands[island].owner, ledger.islands[island].epoch) == (C, 1)
 
 
+@pytest.mark.parametrize(("spread", "moved"), [(1, 0), (2, 0), (8, 2)])
+def test_a_late_host_joins_a_crew_that_is_short(spread, moved):
+    ledger = ledger_of([16] * 2, [100] * 2, spread)
+    moves = placement.reinforce(ledger, join(ledger, C, 100))
+    assert [(one.owner, len(one.helpers)) for one in moves] == [(A, 2), (B, 2)][:moved]
+    if moves:
+        ledger.apply(Takeover(C, moves))
+        assert not placement.reinforce(ledger, ledger.writers[C])
+
+
 def test_a_spread_island_stays_in_one_group_and_outlasts_its_helpers():
     ledger = ledger_of([16] * 64, [100] * 32, spread=8)
     crews = Counter(frozenset([one.owner, *one.helpers]) for one in ledger.islands)

@@ -325,7 +325,8 @@ class Member:
             if self._has_company:
                 return Takeover(author, placement.place(ledger))
         elif not self._has_relieved and len(ledger.on_host(self.me.host)) == 1:
-            if moves := placement.relieve(ledger, self._writer):
+            own = self._writer
+            if moves := placement.reinforce(ledger, own) or placement.relieve(ledger, own):
                 return Takeover(author, moves)
             self._has_relieved = True
         return None

@@ -121,7 +121,10 @@ def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write
     assert "disk=keep" in first.faults("restart", node="isle-0/1")[0]["detail"]
     old = first.manifest["run"]
     first.out.rename(tmp_path / "kept")
-    second, third, first = (part(index, 3, *SPREAD) for index in (1, 2, 0))
+    for command in [part(index, 3, *SPREAD, "--wait", 5) for index in (1, 2, 0)]:
+        command.ends(3)  # host 1 has not heard of the end
+        assert "started" not in command.text and "name a new --out" in command.text
+    second, third, first = (part(index, 3, *SPREAD, out=f"new{index}") for index in (1, 2, 0))
     run_on_and_stop(first, first, second, third)
     assert first.manifest["run"] != old and not first.faults("restart")
 

@@ -15,7 +15,7 @@ from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.ledger.entries import Start
 from gridsieve.ledger.member import Member, read
-from gridsieve.ledger.store import Store
+from gridsieve.ledger.store import NoMajority, Store
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
 from gridsieve.system.channel import WrongSecret
@@ -74,7 +74,10 @@ class Joining:
                 return InputError(f"{self.contacts.label(int(host))}: {trouble}. {SECRET_ADVICE}")
         if isinstance(error, _Absent):
             return SimulatorError(f"roll call: {error}")
-        return SimulatorError(f"{self.place} cannot be used: {self.contacts.explain(error)}")
+        text = f"{self.place} cannot be used: {self.contacts.explain(error)}"
+        if self._has_begun.is_set() and isinstance(error, NoMajority):
+            text += ". They have a run without a verdict. If you mean a new run, name a new --out"
+        return SimulatorError(text)
 
     async def _find(self, member: Member, start: Callable[[Terms], Start]) -> None:
         await read(self.store, member.ledger)
