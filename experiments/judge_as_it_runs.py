@@ -152,11 +152,13 @@ def live(seed, scratch):
                 one.signal_all(signal.SIGKILL)
                 one.process.wait()
     giver = next(one for one in parts if (one.out / "summary.json").exists())
-    summary = giver.summary
+    summary, may_fail = giver.summary, policy != "screened"
+    if "--spread" in options:  # a helper's controllers are down until it is given up
+        may_fail |= all("was not simulated" in line for line in summary["inconclusive"] or [""])
     return {
         "WRONG verdict": summary != json.loads(as_json(judge.judge(giver.out))),
         "WRONG order": "judging the records" in giver.text,
-        "WRONG status": summary["status"] != "held" and policy == "screened",
+        "WRONG status": summary["status"] != "held" and not may_fail,
         f"{fault}, {summary['status']}": 1,
     }
 

@@ -241,7 +241,9 @@ def test_a_helper_that_was_heard_long_after_its_last_rows_leaves_the_run_open(
     plan = pair(rounds=1000)
     owner = life(plan, 0, range(1000), hosts=2)
     owner[-1].observations = [MissedBeats(died, 1000, 1)] if died else []
-    with_stores(owner[-1], (0, 0, image(999)), (1, 0, image(999)))
+    with_stores(
+        owner[-1], *((at, node, image(999 - 400 * node)) for at in (0, 1) for node in (0, 1))
+    )
     gathered(tmp_path, owner + life(plan, 1, range(600), hosts=2, end=None))
     assert {row[:2] for row in rows(tmp_path, "faults") if row[4] == "lost"} == {(600, None)}
     assert ("h1 ran from round 600" in str(judge.judge(tmp_path).inconclusive)) == is_named

@@ -33,7 +33,7 @@ from gridsieve.records.segment import (
     joined,
 )
 from gridsieve.runfolder import series, tables
-from gridsieve.runfolder.assembly import IslandRows
+from gridsieve.runfolder.assembly import IslandRows, Tabled
 from gridsieve.runfolder.series import Batches
 from gridsieve.system import workers as pools
 from gridsieve.system.rounds import NEVER
@@ -210,6 +210,9 @@ class RecordPass(Pass):
 
     def __init__(self, number: int, course: Course, out: Path | None) -> None:
         super().__init__(number, course)
+        if out is None:  # it then lays out no rows, and gives only marks and first lies
+            self._block = NEVER
+            self._rows = IslandRows(self._island, course.live, Tabled(course.rounds(number)))
         self.records = IslandRecords(lies=self._rows.lies, stores={} if out else self._stores)
         self.records.keys = course.history.keys.of(self._island.name, self._island.nodes)
         self.needs_rows = out is not None

@@ -24,6 +24,7 @@ from gridsieve.records.segment import PLANT, Rows, Saved, Segment, SegmentKey
 from gridsieve.system.rounds import NEVER
 
 _FLOAT = np.dtype([("value", "<f8")])
+_SAVED = msgspec.msgpack.Decoder(Saved)
 _STEPS = {"late_ms": rounding.LATE_STEP_MS}
 
 _Columns = dict[str, NDArray[Any]]
@@ -41,7 +42,7 @@ class _Rest(msgspec.Struct, array_like=True):
     notes: list[tuple[int, bytes]]  # the lines of JSON
     stores: list[tuple[int, int, bytes]]
     unused: msgspec.Raw = msgspec.Raw(b"\x90")  # older formats have snapshots here
-    saved: list[Saved] = []
+    saved: list[tuple[int, msgspec.Raw]] = []  # by island, so that each can be read alone
 
 
 class _Bulk(msgspec.Struct, array_like=True):
@@ -74,9 +75,10 @@ def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
     traces = _picked(texts, layouts.TRACE_LINE, layouts.TRACE, "node", "to", "event", "round")
     traces, checksums = _number_checksums(traces)
     scores, score_names = _scores(texts)
+    saved = [(one.island, msgspec.Raw(msgspec.msgpack.encode(one))) for one in segment.saved]
     bulk = _Bulk(
         segment.thinned,
-        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, saved=segment.saved))),
+        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, saved=saved))),
         _pack(claims, layouts.CLAIM, sizes, rounding.round_claims),
         _pack(traces, layouts.TRACE, (), dict),
         checksums,
@@ -169,7 +171,7 @@ def _parcels(bulk: _Bulk, islands: Container[int], segment: Segment) -> dict[int
     segment.tabled, segment.checkpoints = bulk.tabled, bulk.checkpoints
     rest = msgspec.msgpack.decode(packing.expand(bulk.rest), type=_Rest)
     segment.stores = [store for store in rest.stores if store[0] in islands]
-    segment.saved = [saved for saved in rest.saved if saved.island in islands]
+    segment.saved = [_SAVED.decode(saved) for island, saved in rest.saved if island in islands]
     found: dict[int, Parcel] = defaultdict(lambda: Parcel(score_names=bulk.score_names))
     spans = _spans(bulk, islands)
     _add_rows(found, bulk, spans[:, spans[1] != PLANT])
