@@ -42,6 +42,13 @@ def test_the_disk_of_a_killed_run_keeps_what_it_has_beyond_its_log(tmp_path, end
     assert (path.read_bytes(), manifest.problems(tmp_path)) == (image(round), [])
 
 
+def test_nor_is_a_store_that_its_log_has_as_it_is_written_anew(tmp_path):
+    with_stores((segments := alone(range(50)))[-1], (0, 0, image(40)))
+    path = put_store(tmp_path, "isle/a", spacious := image(40) + bytes(2 * store.PAGE))
+    gathered(tmp_path, segments)
+    assert (path.read_bytes(), manifest.problems(tmp_path)) == (spacious, [])
+
+
 @pytest.mark.parametrize("end", [None, "asked"])
 def test_a_fenced_host_that_ran_on_does_not_give_the_stores(tmp_path, end):
     """Its disk is the run's folder, so even a store that the next owner never wrote is replaced."""
