@@ -141,9 +141,10 @@ class Injector:
         awaited, starts = self._islands(event.by_island()), dict[int, int | None]()
         while told := self._ask(awaited, question):
             for island, (round, end, posted) in told.items():
-                if end is not None and (posted is not None or round >= end):
-                    is_run = posted is not None and posted < min(end, self._scenario.rounds)
-                    starts[island] = posted if is_run else None
+                if posted is not None and (end is None or posted < end):
+                    starts[island] = posted
+                elif end is not None and (posted is not None or round >= end):
+                    starts[island] = None
             awaited -= starts.keys()
             if awaited.isdisjoint(told) or time.monotonic() > deadline:
                 break
@@ -152,7 +153,7 @@ class Injector:
         if missed := [island for island, start in starts.items() if start is None]:
             names = ", ".join(self._scenario.islands[island].name for island in sorted(missed))
             raise InputError(f"the event came too late for the last round of {names}")
-        owners = {ledger.islands[island].owner for island in awaited}
+        owners = {ledger.islands[island].owner for island in awaited} - {self._seat.writer}
         silent = sorted({ledger.writers[owner].index for owner in owners if owner is not None})
         begins = max(filter(None, starts.values()), default=event.at)
         return Confirmed(id, event, number, silent, begins)

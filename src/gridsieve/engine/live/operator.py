@@ -38,10 +38,6 @@ ANSWERING_S = 20.0  # more, for its checks, and for the store and the owners to 
 _FEEDING_S = 1.0  # for an answer to a ``Feed``, which is otherwise left for its next poll
 
 
-class NoRun(InputError):
-    """Nobody listens, or the run has ended before it answered."""
-
-
 class Confirmed(msgspec.Struct):
     id: str
     event: Event
@@ -155,10 +151,10 @@ def stop(folder: Path) -> int:
 
 
 def excerpt(folder: Path, node: str) -> dict[str, bytes] | None:
-    """The files of a run folder that explain a node so far. None if no run is going on there."""
+    """The files of a run folder that explain a node so far. None if no run there answers."""
     try:
         return _ask(folder, _Explain(node)).excerpt
-    except NoRun:
+    except InputError:
         return None
 
 
@@ -234,7 +230,7 @@ def _connect(folder: Path, process: int | None = None) -> Connection:
             end.connect(address())
             if is_own_user(end):
                 return Connection(end.detach())
-    raise NoRun(f"{folder}: no live run of yours is going on in this folder, on this machine")
+    raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
 
 def _ask(folder: Path, request: _Request) -> _Answer:
@@ -255,7 +251,7 @@ def _ask(folder: Path, request: _Request) -> _Answer:
                 )
             answer = msgspec.msgpack.decode(first or connection.recv_bytes(), type=_Answer)
         except (EOFError, OSError):
-            raise NoRun(
+            raise InputError(
                 f"{folder}: the run ended here before it answered. It may have taken the order"
             ) from None
     if answer.refusal is not None:

@@ -99,7 +99,8 @@ class Explanation(Struct, kw_only=True):
 def explain(folder: Path | str, node: str) -> Explanation:
     """The account of one node. While a run goes on, it is what the stores hold so far."""
     folder = Path(folder)
-    if (files := operator.excerpt(folder, node)) is not None:
+    is_sealed = (folder / manifest.FILE_NAME).exists()
+    if not is_sealed and (files := operator.excerpt(folder, node)) is not None:
         with TemporaryDirectory() as scratch:
             for name, content in files.items():
                 Path(scratch, name).parent.mkdir(parents=True, exist_ok=True)
