@@ -28,6 +28,8 @@ The event still needs its round before it is entered, and only its islands' owne
 
 A wrong guess: an owner whose cell had run its last round answered "too late". But a cell also ends when its islands are to move. It now answers so only at the scenario's end or after a stop.
 
+A bug that a model found from outside, by injecting just after a resume: a starting cell keeps asking whether a stop leaves it any rounds. That question took new events off the book and logged them, and they were never posted if the workers had been briefed already.
+
 **A stop names a round, and each cell decides.** A cell within three leads of that round ends there, so cells in real time end together. Any other ends one lead on. The ledger's `End` says where, so there is nothing left for gathering to decide.
 
 ## News

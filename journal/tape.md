@@ -87,6 +87,6 @@ An epoch's tape counts up to the next epoch's first round, and the replay's stor
 | A round that a kill cut short noted marks in the replay alone. | It notes none. |
 | Under overload, a crash's signal can come after the last round. The replay dropped that row of `events`, and called the event unrun. | It keeps it. |
 
-One of 135 random runs differed without any takeover. In a burst of crashes, a start found its store damaged already. Probably the start before it was killed between damaging the store and taping that.
+One of about 135 random runs differed without any takeover. In a burst of crashes, a start found its store damaged already. Probably the start before it was killed between damaging the store and taping that.
 
 What is also left is a helper of `--spread` that fails: its neighbors heard rounds that no tape has. Only their datagrams' bytes could mend that.

@@ -152,6 +152,21 @@ def test_the_next_owner_runs_no_event_again_that_is_over(fleet):
     assert not [one for one in cell.logged if isinstance(one, Prolonged)]
 
 
+def test_an_event_that_comes_while_a_cell_starts_reaches_its_workers_and_helpers(fleet):
+    first, second = fleet()
+    forwarded = []
+
+    def warm_up(dispatcher):
+        dispatcher.forward = lambda number, _: forwarded.append(number)
+        for at in 350, 360:
+            enter(first, [1], Injected(Event(at=at, do="load", nodes=["isle-1/0"])))
+            assert at > 350 or dispatcher.has_rounds()
+
+    cell = second.run(1, 299, 300, warm_up)
+    assert [order.number for order in cell.posted] == forwarded == [0, 1]
+    assert cell.logged == [OrderPosted(350, 0, 1), OrderPosted(360, 1, 1)]
+
+
 def test_a_cell_that_was_released_leaves_an_event_to_the_next_owner(fleet, monkeypatch):
     monkeypatch.setattr("gridsieve.engine.live.injector._POSTING_S", 0.0)
     first, second = fleet()

@@ -91,7 +91,10 @@ class Dispatcher:
     def attach(self, configs: Configs, group: ProcessGroup) -> None:
         """The clock has its first round and its end, and the workers are about to start."""
         with self._lock:
-            self._running = _Running(configs, group)
+            for number, amendments in self._early:  # they came while the workers warmed up
+                group.post(configs.order(number, amendments))
+                self.forward(number, amendments)
+            self._running, self._early = _Running(configs, group), []
             self.obey()
 
     def detach(self, rounds: int) -> None:
