@@ -11,6 +11,8 @@ import sys
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 
+from simulated_launcher import join
+
 from gridsieve.errors import SimulatorError, Superseded
 from gridsieve.ledger import transport
 from gridsieve.ledger.disk import SqliteDisk
@@ -116,7 +118,7 @@ async def run(spec):
         while ledger.verdict is None:
             member = Member(os.urandom(8).hex(), me, settings, ledger, store, spool)
             try:
-                await member.join(Start(member.id, {"scenario": "s"}, [4] * spec["islands"]))
+                await join(member, Start(member.id, {}, [4] * spec["islands"]), settings)
             except SimulatorError:  # the others are slow to start
                 continue
             stepping = asyncio.create_task(_step_on(member, store, spec["rounds"], spec["tick_s"]))

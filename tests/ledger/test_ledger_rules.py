@@ -332,17 +332,8 @@ def member_of(tmp_path, writer, store):
     return Member(writer, VOTER, settings, Ledger(), store, FolderSpool(tmp_path / "spool"))
 
 
-def test_the_store_of_another_run_is_refused_and_left_as_it_was(tmp_path):
-    store = FolderStore(tmp_path / "store")
-    asyncio.run(store.create(Name(LEDGER, 0), START))
-    before = sorted(tmp_path.glob("store/**/*"))
-    with pytest.raises(InputError, match="another run: it differs in scenario"):
-        asyncio.run(member_of(tmp_path, B, store).join(Start(B, {"scenario": "two"}, [4, 4])))
-    assert sorted(tmp_path.glob("store/**/*")) == before
-
-
 def test_a_store_that_cannot_be_made_is_named(tmp_path):
     (tmp_path / "file").touch()
     member = member_of(tmp_path, B, FolderStore(tmp_path / "file" / "store"))
     with pytest.raises(Damaged, match="file/store"):
-        asyncio.run(member.join(Start(B, {}, [4])))
+        asyncio.run(member.begin(Start(B, {}, [4])))

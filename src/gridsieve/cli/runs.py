@@ -225,14 +225,14 @@ def gather(
     machines = hosts.parse(host_options)
     if machines is None and (store := hosts.store_of(host_options)):
         machines = Hosts(store=store)
-    if machines is not None:
-        holding = partial(_holding, folder, parts, waits=True)
+    holding = partial(_holding, folder, parts, waits=machines is not None)
+    if machines is None:
+        fetching.from_parts(folder, parts, terminal.note, holding)
+    else:
         parts += (*fetching.from_afar(folder, machines, verdicts, terminal.note, holding),)
     with ExitStack() as lock:
         lock.enter_context(_holding(folder, parts, waits=machines is not None))
         try:
-            if machines is None:
-                fetching.from_parts(folder, parts, terminal.note)
             if verdicts.islands is not None and not verdicts.sealed:
                 _seal(folder, parts, verdicts)
             info = gather.gather(

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.errors import Superseded
 from gridsieve.ledger import placement
 from gridsieve.ledger.entries import (
     Break,
@@ -95,22 +95,6 @@ class Member:
         self._confirmed_at = -math.inf  # its last segment
         self._has_relieved = self._is_leaving = self._has_company = False
 
-    async def join(self, start: Start) -> None:
-        """Begin this run, or go on with it. One that has its verdict is only read."""
-        deadline = _now() + self._settings.wait_s
-        while True:
-            try:
-                await self.begin(start)
-                theirs, ours = self.ledger.start.terms, start.terms
-                if differing := [key for key in theirs | ours if theirs.get(key) != ours.get(key)]:
-                    listed = ", ".join(differing)
-                    raise InputError(f"the store holds another run: it differs in {listed}")
-                return await self.enroll()
-            except OSError as error:
-                if _now() > deadline:
-                    raise SimulatorError(f"the run's store cannot be used: {error}") from error
-            await asyncio.sleep(self._settings.tick_s)
-
     async def begin(self, start: Start) -> None:
         """Enter this as entry 0, unless there is one. After an ``OSError``, call it again."""
         ledger = self.ledger
@@ -184,13 +168,13 @@ class Member:
         return self.ledger.orders[id]
 
     async def note(self, topic: str, make: Callable[[Ledger], bytes | None]) -> None:
-        """Enter what ``make`` finds missing in the ledger, until it finds nothing."""
+        """Enter what ``make`` finds missing, until it finds nothing or this writer is out."""
 
         def next_entry() -> Note | None:
             payload = make(self.ledger)
             return None if payload is None else Note(self.id, topic, payload)
 
-        await self._append(next_entry)
+        await self._append_own(next_entry)
 
     async def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         """Returns the run's one verdict, which may be another host's.

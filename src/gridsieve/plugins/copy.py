@@ -110,9 +110,12 @@ class Copy:
             self._fail(f"{path} has changed since the run began, and the run has no copy of it")
         return entry
 
-    def seal(self) -> None:
-        """From now on, to read another file of the user's is an error."""
-        (self.root / "sealed").touch()
+    def seal(self, is_sealed: bool = True) -> None:
+        """While it is sealed, to read another file of the user's is an error."""
+        if is_sealed:
+            (self.root / "sealed").touch()
+        else:
+            (self.root / "sealed").unlink(missing_ok=True)
 
     def entry(self, path: str) -> Entry | None:
         if path not in self._known:
@@ -164,6 +167,9 @@ class Copy:
             for path in filter(None, notes.read_bytes().split(b"\0")):
                 self.note_output(os.fsdecode(path))
         self.outputs = notes
+
+    def count_outputs(self) -> int:
+        return len(os.listdir(self.root / "written"))
 
     def is_output(self, entry: Entry) -> bool:
         if self._is_written(entry.target):

@@ -13,10 +13,11 @@ from threading import Thread
 from gridsieve import judge, plugins
 from gridsieve.engine.cluster import collecting
 from gridsieve.engine.cluster.seat import Seat
-from gridsieve.engine.cluster.ssh import RemoteConfig, tail
+from gridsieve.engine.cluster.ssh import BUSY, RemoteConfig, tail
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runner import live
+from gridsieve.system import folders
 
 
 def main() -> None:
@@ -41,7 +42,10 @@ def main() -> None:
     except (InputError, SimulatorError, OSError) as error:
         with suppress(OSError):
             print(error, file=sys.stderr, flush=True)
-        sys.exit(2 if isinstance(error, InputError) else 3)
+        if not isinstance(error, InputError):
+            sys.exit(3)
+        part = config.hosts.folder(config.out)
+        sys.exit(BUSY if part.is_dir() and folders.is_running(part) else 2)
     except KeyboardInterrupt:
         sys.exit(3)
 

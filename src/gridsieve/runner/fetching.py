@@ -21,24 +21,21 @@ from gridsieve.runfolder import manifest, names
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
+Holding = Callable[[], AbstractContextManager[object]]  # of the folder's lock
+
 
 def from_afar(
     out: Path,
     hosts: Hosts,
     verdicts: Verdicts,
     note: Note,
-    holding: Callable[[], AbstractContextManager[object]],
+    holding: Holding,
 ) -> list[Path]:
     """From ``--store``, or else from the hosts. Returns this host's own part, if it has one."""
     run = hosts_parts.run_in(out)
     part = hosts_parts.find(out, hosts, run) if hosts.is_guest else None
     run = run or (hosts_parts.run_in(part) if part else "")
-    is_free = all(path.name == FOLDER or path.match("*host-*") for path in out.glob("*"))
-    is_ours = (
-        hosts_parts.run_in(out) or saved_info(out) or (run and (out / "scenario.toml").exists())
-    )
-    if not is_ours and (not is_free or names.has_foreign_records(out)):
-        raise folders.taken(out)
+    _require_room(out, run)
     with _reading(out, hosts, run, note) as found:
         if found is not None:
             folders.make(out)
@@ -47,12 +44,22 @@ def from_afar(
     return [part] if part else []
 
 
-def from_parts(out: Path, parts: Sequence[Path], note: Note) -> None:
-    """Hosts keep copies of others' logs, such as that of a lost host. The caller holds ``out``."""
-    places = sources.locate(out, parts)[0]
+def from_parts(out: Path, parts: Sequence[Path], note: Note, holding: Holding) -> None:
+    """Hosts keep copies of others' logs, such as that of a lost host."""
+    places, mark = sources.locate(out, parts)
     with collecting.in_folders(places) as found:
         if found is not None and not _is_complete(out):
-            found.copy_to(out, None, places, note)
+            _require_room(out, mark.run)
+            folders.make(out)
+            with holding():
+                found.copy_to(out, None, places, note)
+
+
+def _require_room(out: Path, run: str) -> None:
+    is_ours = hosts_parts.run_in(out) or saved_info(out) or (run and any(out.glob("scenario.toml")))
+    is_free = all(path.name == FOLDER or path.match("*host-*") for path in out.glob("*"))
+    if not is_ours and (not is_free or names.has_foreign_records(out)):
+        raise folders.taken(out)
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
-from gridsieve.engine.cluster import parts
+from gridsieve.engine.cluster import collecting, parts
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
@@ -44,19 +44,24 @@ def run(
 ) -> None:
     """Run this machine's part. Host 0, or one that stands in for it, then fills ``out``."""
     verdicts, note = verdicts or Verdicts(), (progress or Silent()).note
-    if resuming.is_finished(out, hosts):
+    if resuming.is_finished(out, hosts) and not resuming.was_stood_in_for(out, hosts):
         if not resume:
             raise folders.taken(out)
         return note("the run in this folder has ended")
-    if hosts.is_guest and resume and secret is None and parts.is_dismissed(parts.find(out, hosts)):
+    if (
+        hosts.is_guest
+        and resume
+        and secret is None
+        and parts.folder_on(parts.find(out, hosts)) == 0
+    ):
         return note("this host's run has ended")
     with ExitStack() as exits:
-        folder = exits.enter_context(_holding(out, hosts))
+        folder = exits.enter_context(_holding(out, hosts, secret))
         if hosts.is_alone and resuming.was_being_gathered(out):
             gather(out, workers=verdicts.workers)
             return note("the run in this folder has ended")
-        is_new = not read_ledger(folder).entries
-        if not is_new and (resume or not hosts.is_alone):
+        is_new = resuming.is_new(scenario, folder)
+        if not is_new:
             note("resuming the run in this folder")
         secret = secret or _secret(folder, hosts, resume, is_new)
         seat = Seat(scenario, out, folder, hosts, secret, slowdown=slowdown, resumes=resume)
@@ -64,7 +69,7 @@ def run(
         if is_new:
             exits.enter_context(_without_a_trace(seat))
         if hosts.is_guest:
-            parts.Label(Out.of(out)).save(folder)
+            parts.Label(Out.of(out), parts.folder_on(folder)).save(folder)
         if hosts.index is None and not hosts.is_alone:
             config = RemoteConfig(out.absolute(), hosts, secret, scenario, slowdown, resume)
             config.code = archive.pack(copy, public=False) if (copy := current()) else None
@@ -81,9 +86,10 @@ def run(
 
 
 @contextmanager
-def _holding(out: Path, hosts: Hosts) -> Iterator[Path]:
+def _holding(out: Path, hosts: Hosts, secret: bytes | None) -> Iterator[Path]:
     if hosts.is_guest:
-        with parts.holding(out, hosts) as folder:
+        ask = partial(collecting.run_of_host_0, hosts, secret or hosts.secret())
+        with parts.holding(out, hosts, ask) as folder:
             yield folder
     else:
         with folders.running(out):
@@ -140,13 +146,13 @@ def _finish(
             gather(seat.out, workers=verdicts.workers)
         return
     if not seat.hosts.is_guest:
-        _make_folder(scenario, seat, verdicts, note)
-    elif (maker := seat.stand_by()) is None:
+        return _make_folder(scenario, seat, verdicts, note)
+    if (maker := seat.stand_by()) is None:
+        maker = seat.index
         _stand_in(scenario, seat, verdicts, note)
     elif maker:
         note(f"{seat.contacts.label(maker)} has given the verdict, and has the run folder")
-    if seat.hosts.is_guest:
-        parts.Label(Out.of(seat.given_out), is_dismissed=True).save(seat.folder)
+    parts.Label(Out.of(seat.given_out), maker).save(seat.folder)
 
 
 def _stand_in(

@@ -97,8 +97,6 @@ def record(
             resuming.require_same(scenario, out, slowdown, hosts)
         else:
             more = resuming.first_files(scenario, slowdown) if resume else {}
-            if resuming.is_finished(out, hosts):
-                raise folders.taken(out)
             exits.enter_context(claim(scenario, out, engine, hosts, sync, more))
         live.run(
             *(scenario, out, hosts),

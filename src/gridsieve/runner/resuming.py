@@ -5,7 +5,8 @@ from pathlib import Path
 from msgspec import json
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster import terms
+from gridsieve.engine.cluster import parts, terms
+from gridsieve.engine.cluster.holdings import REGISTERS, SPOOL
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.errors import InputError
 from gridsieve.plugins.hosts import rehearser
@@ -15,6 +16,7 @@ from gridsieve.records.info import saved_info
 from gridsieve.records.mirror import read_ledger
 from gridsieve.runfolder import names
 from gridsieve.scenario.model import Scenario
+from gridsieve.system import folders
 
 
 def first_files(scenario: Scenario, slowdown: float | None) -> dict[str, bytes]:
@@ -46,6 +48,22 @@ def is_finished(out: Path, hosts: Hosts) -> bool:
     if hosts.is_alone or not ledger.entries:
         return True
     return info is not None and (info.complete or bool(info.absent))
+
+
+def was_stood_in_for(out: Path, hosts: Hosts) -> bool:
+    """Whether this host made the folder, and so may be started again only to offer its logs."""
+    return hosts.is_guest and parts.folder_on(parts.find(out, hosts)) == hosts.here
+
+
+def is_new(scenario: Scenario, folder: Path) -> bool:
+    """Whether a host's folder has nothing of a run. Refuses one that no command can go on with."""
+    kept = (folder / one for one in (SPOOL, REGISTERS))
+    if read_ledger(folder).entries or any(path.exists() for path in kept):
+        return False
+    claim, text = folder / "scenario.toml", scenarios.dumps(scenario).encode()
+    if names.has_logs(folder) or (claim.exists() and claim.read_bytes() != text):
+        raise folders.taken(folder)
+    return True
 
 
 def was_being_gathered(out: Path) -> bool:

@@ -33,10 +33,9 @@ def test_the_next_host_gives_the_verdict_and_host_0_can_still_come_back(part, wr
     assert hosts[1].summary == json.loads(as_json(judge.judge(hosts[1].out)))
     assert not hosts[1].reasons
     assert "judging the records" not in hosts[1].text and not (hosts[2].out / "run.json").exists()
-    gatherers = [part(index, 3, verb=["gather"]) for index in range(3)]
-    for host in gatherers:
-        host.ends(1)
-        assert host.summary == hosts[1].summary
+    for host, status in zip([part(index, 3) for index in range(3)], (1, 0, 0), strict=True):
+        host.ends(status)
+    assert hosts[0].summary == hosts[1].summary
 
 
 @pytest.mark.parametrize("options", [[], ["--no-tables"]])

@@ -142,7 +142,7 @@ def test_a_replacement_under_another_name_takes_over_at_once_and_the_old_machine
     seats = fleet.begin()
     old, islands = seats[index], seats[index].duties().keys()
     names = [*NAMES[:index], "127.0.0.9", *NAMES[index + 1 :]]
-    (new,) = fleet.join(fleet.seat(index, names=names))
+    (new,) = fleet.join(fleet.seat(index, names=names, resumes=True))
     wait_for(lambda: new.duties().keys() == islands)
     with pytest.raises(SimulatorError, match="another machine has replaced this one"):
         with suppress(Superseded):
@@ -253,19 +253,29 @@ def part_of_a_run(fleet, tmp_path, **label):
     return part, Hosts(NAMES[:2], 1, data=tmp_path)
 
 
-@pytest.mark.parametrize(("out", "is_dismissed"), [("out", False), ("out", True), ("new", False)])
-def test_a_part_goes_on_with_its_out_and_is_else_set_aside(disks, tmp_path, out, is_dismissed):
-    part, hosts = part_of_a_run(disks, tmp_path, is_dismissed=is_dismissed)
+@pytest.mark.parametrize(
+    ("out", "folder_on", "host_0_has_it", "goes_on"),
+    [
+        ("out", None, False, True),
+        ("new", None, False, False),
+        ("out", 0, True, False),
+        ("out", 2, True, True),
+        ("out", 2, False, False),
+    ],
+)
+def test_a_part_goes_on_until_host_0_has_its_run_and_is_else_set_aside(
+    disks, tmp_path, out, folder_on, host_0_has_it, goes_on
+):
+    part, hosts = part_of_a_run(disks, tmp_path, folder_on=folder_on)
     run = parts.run_in(part)
-    with parts.holding(tmp_path / out, hosts) as folder:
-        assert folder == part
-        assert parts.run_in(folder) == (run if out == "out" and not is_dismissed else "")
+    with parts.holding(tmp_path / out, hosts, lambda: run if host_0_has_it else "") as folder:
+        assert folder == part and parts.run_in(folder) == (run if goes_on else "")
         assert parts.run_in(parts.find(tmp_path / "out", hosts)) == run
         assert parts.run_in(parts.find(tmp_path / "elsewhere", hosts, run)) == run
 
 
 def test_a_part_that_is_in_use_stays_where_it_is(disks, tmp_path):
-    part, hosts = part_of_a_run(disks, tmp_path, is_dismissed=True)
+    part, hosts = part_of_a_run(disks, tmp_path, folder_on=0)
     with folders.running(part), pytest.raises(InputError, match="still going on"):
-        parts.holding(tmp_path / "out", hosts).__enter__()
+        parts.holding(tmp_path / "out", hosts, str).__enter__()
     assert parts.run_in(part) and not list(tmp_path.glob("earlier-*"))

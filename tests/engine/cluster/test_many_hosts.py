@@ -132,10 +132,11 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     if victim == 0:  # it ran the plant, whose time has stood still
         assert len(gap) <= 50 and plant.keys() | gap == {*range(first.manifest["rounds_run"])}
         before = plant[max(round for round in plant if round < restart["round"])]
-        assert plant[restart["round"]]["setpoint"] == before["setpoint"] != 1
+        step = abs(plant[restart["round"]]["setpoint"] - before["setpoint"])
+        assert step < abs(before["setpoint"] - 1) / 20  # it goes on as in any round
     else:
-        assert restart["until"] > killed + 40 and gap <= plant.keys()
-        assert len(gap & first.rounds_of(witness)) > len(gap) / 2
+        assert plant.keys() == {*range(first.manifest["rounds_run"])}
+        assert len(gap - first.rounds_of(witness)) <= max(1, len(gap) / 2)
 
 
 SLOW_KEYRING = """
@@ -339,9 +340,8 @@ def test_one_command_starts_every_part_through_ssh(start, write, sshd, tmp_path)
     resumed.logs(round + 30)
     operator.stop(resumed.out)
     resumed.ends(0)
+    assert "still going on" not in resumed.text
     (killed.out / "host-1").rename(data := tmp_path / "host-1")
-    gathered = start("new", *hosts[:-1], "--port", port, "--data", data.parent, verb=["gather"])
-    gathered.ends(2)  # no part there is of that --out
     shutil.rmtree(killed.out)
     gathered = start("killed", *hosts[:-1], "--port", port, "--data", data.parent, verb=["gather"])
     gathered.ends(0)

@@ -4,6 +4,7 @@ import pytest
 from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
 
 from gridsieve.engine.live import operator
+from gridsieve.records.mirror import read_ledger
 
 pytestmark = pytest.mark.serial
 
@@ -21,6 +22,10 @@ OPTIONS = (
     *("--set", 'control.options={table="table.csv",log="log.txt"}'),
     *("--set", 'program=[{nodes=["isle-0/1"],command=["./firmware"]}]'),
 )
+
+
+def has_entered_an_output(host):
+    return any(b"output" in note.payload for note in read_ledger(host.out).notes["inputs"])
 
 
 def test_a_host_with_other_files_is_refused_but_not_for_those_that_the_run_made(
@@ -91,6 +96,7 @@ def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
     use("1")
     first, second = (part(index, 2, *FOLDER) for index in range(2))
     first.reach(20)
+    wait_for(lambda: has_entered_an_output(first))
     second.kill(first)
     use("2")
     if is_new:
@@ -186,7 +192,6 @@ class Mine(Screened):
             open("log.txt", "ab", 0).write(b"more")
         return super().steer(own, message)
 """
-LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
 
 
 @pytest.mark.parametrize(
@@ -195,7 +200,7 @@ LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks li
         ('open("log.txt", "a")', None),
         ('open("log.txt", "w").close()', "empty"),
         ("None", None),
-        pytest.param("None", "empty", marks=LATE),
+        ("None", "empty"),
     ],
     ids=["held", "emptied", "late", "late and no disk"],
 )
@@ -208,6 +213,7 @@ def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening
     first, second = (part(index, 2, *options) for index in range(2))
     first.reach(20)
     wait_for(lambda: "more" in (tmp_path / "log.txt").read_text())
+    wait_for(lambda: has_entered_an_output(first))
     second.kill(first)
     again = part(1, 2, *options, out=out or second.out.name)
     wait_for(lambda: "started" in again.text or again.process.poll() is not None)
@@ -227,3 +233,18 @@ def test_nor_do_the_hosts_different_logs_of_an_earlier_run_bar_the_start(
     options = "--set", f'control.options={{log="{option}"}}'
     for host in in_two_homes(part, tmp_path, "2", policy, *options):
         assert host.process.wait(120) == 0, host.text
+
+
+def test_an_island_that_is_taken_over_brings_its_own_files(part, write, tmp_path):
+    write(scenario(200, islands=3))
+    reading = "open(f'gains/{site.name[:6]}').read()"
+    (tmp_path / "mine.py").write_text("import os" + IMPORTER.format("", reading))
+    (tmp_path / "gains").mkdir()
+    for island in range(3):
+        (tmp_path / "gains" / f"isle-{island}").write_text(str(island))
+    first, second, third = (part(index, 3, "--policy", "mine.py:Mine") for index in range(3))
+    second.logs(20, island=1)
+    second.process.terminate()
+    for host, status in (first, 0), (second, 3), (third, 0):
+        host.ends(status)
+    assert first.faults("restart", node="isle-1/0")

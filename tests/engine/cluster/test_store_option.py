@@ -39,7 +39,7 @@ def test_a_run_in_a_bucket_goes_on_alone_after_all_its_hosts_are_destroyed(
     short = start("short", *options, "--island", "isle-1", verb=["gather"])
     for command in again, short:
         command.ends(0)
-        assert command.summary == alone.summary and "started" not in command.text
+        assert command.summary == alone.summary and ": started" not in command.text
     assert short.manifest["absent"] == ["isle-0"]
     files = (path for path in alone.out.parent.rglob("*") if path.is_file())
     assert not any(SECRET_KEY.encode() in path.read_bytes() for path in files)
@@ -49,7 +49,7 @@ def test_the_store_of_another_run_is_refused_and_leaves_no_folder(start, write, 
     write(scenario(10))
     start("first", "--store", "store").ends(0)
     before = sorted(tmp_path.glob("store/**/*"))
-    for options, words in ([], "another --out"), (["--resume", "--seed", 5], "another scenario"):
+    for options, words in ([], "give --resume"), (["--resume", "--seed", 5], "another scenario"):
         second = start("second", "--store", "store", *options)
         second.ends(2)
         assert words in second.text and not second.out.exists()

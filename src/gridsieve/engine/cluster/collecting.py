@@ -7,7 +7,7 @@ import asyncio
 import signal
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
+from contextlib import AsyncExitStack, ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -127,6 +127,22 @@ def on_hosts(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
                 loop.run(read(store, found.ledger))
             loop.run(read(store, found.ledger))
         yield found if found.ledger.entries else None
+
+
+def run_of_host_0(hosts: Hosts, secret: bytes) -> str:
+    """Empty if it has none, or does not answer. No thread outlasts this."""
+
+    async def ask() -> str:
+        contacts = Contacts(hosts, secret, Ledger())
+        deadline = time.monotonic() + (hosts.wait_s or START_S)
+        with closing(contacts.calls):
+            while hosts.store is None and time.monotonic() < deadline:
+                with suppress(OSError):
+                    return (await contacts.call(0, Call(RUN, b""))).decode()
+                await asyncio.sleep(_LOOK_S)
+        return ""
+
+    return asyncio.run(ask())
 
 
 def offer(out: Path, hosts: Hosts, secret: bytes, run: str) -> None:

@@ -41,6 +41,7 @@ class Joining:
     is_calling_roll: bool = False
     _came: set[int] = field(default_factory=set)
     _turned_away: dict[int, str] = field(default_factory=dict)
+    _is_in_it: bool = False  # it has begun the run, or joined it
     _is_called: bool = False  # host 0 has answered, and will name any host that is missing
     _all_came: asyncio.Event = field(default_factory=asyncio.Event)
     _has_begun: asyncio.Event = field(default_factory=asyncio.Event)
@@ -56,6 +57,7 @@ class Joining:
         self._require_terms(member)
         admit()
         await self._insist(member.enroll)
+        self._is_in_it = True
 
     async def _insist(self, step: Callable[[], Awaitable[None]]) -> None:
         now = asyncio.get_running_loop().time
@@ -106,6 +108,7 @@ class Joining:
             terms.ORIGIN: json.encode(Out.of(self.out)).decode(),
             terms.HOSTS: ",".join(self.hosts.names),
         }
+        self._is_in_it = True
         await member.begin(await asyncio.to_thread(start, self.own | more))
 
     def _complaint(self, missing: list[int]) -> str:
@@ -163,8 +166,14 @@ class Joining:
             ours[terms.HOSTS] = ",".join(self.hosts.names)
         if other := terms.difference(ours, start.terms):
             raise InputError(
-                f"{self.place}: the run there was started with {other}. To go on with it, give "
-                "what it was started with. A new run needs a place of its own"
+                f"the run in {self.place} has {other}. To go on with it, give what it began with. "
+                "A new run needs a place of its own"
+            )
+        is_unasked = not (self.hosts.is_guest or self.remembered or self.resumes or self._is_in_it)
+        if is_unasked and self.hosts.store and (member.ledger.verdict or self.hosts.is_alone):
+            raise InputError(
+                f"{self.place} holds a run already. To go on with it, or to print its verdict, "
+                "give --resume. A new run needs a place of its own"
             )
         origin = Out.origin(start.terms)
         is_new_guest = self.hosts.is_guest and not parts.has_left(
@@ -173,7 +182,7 @@ class Joining:
         may_differ = is_new_guest or self.remembered or (self.resumes and self.hosts.store)
         if not (may_differ or origin.is_named_by(Out.of(self.out))):
             raise InputError(
-                f"{self.place}: the run there was started with another --out ({origin.absolute}). "
+                f"the run in {self.place} has another --out ({origin.absolute}). "
                 "To go on with it, give that. A new run needs a place of its own"
             )
 

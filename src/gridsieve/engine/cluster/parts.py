@@ -1,6 +1,6 @@
 """The folder in which a host other than 0 keeps its part of a run, and which run that is."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
@@ -22,7 +22,7 @@ class Label(Struct):
     """What the ledger does not say of a part."""
 
     out: Out  # of the command that made it
-    is_dismissed: bool = False  # its run has a verdict and a folder
+    folder_on: int | None = None  # the host that has made the run folder, after the verdict
 
     @staticmethod
     def read(folder: Path) -> "Label | None":
@@ -65,18 +65,22 @@ def _newest_first(out: Path, hosts: Hosts) -> list[Path]:
     return [usual, *sorted(earlier, key=lambda path: -path.stat().st_ctime_ns)]
 
 
-def is_dismissed(folder: Path | None) -> bool:
-    label = Label.read(folder) if folder else None
-    return label is not None and label.is_dismissed
+def folder_on(part: Path | None) -> int | None:
+    label = Label.read(part) if part else None
+    return None if label is None else label.folder_on
 
 
 @contextmanager
-def holding(out: Path, hosts: Hosts) -> Iterator[Path]:
-    """Find or make the part, and hold it. That of another run is set aside, and never removed."""
+def holding(out: Path, hosts: Hosts, run_of_host_0: Callable[[], str]) -> Iterator[Path]:
+    """Find or make the part, and hold it. That of another run is set aside, and never removed.
+
+    If another host has stood in for host 0, that may yet come for the verdict and the logs.
+    """
     if (there := read_ledger(out)).entries and there.start.terms[STORE] != kind_of_store(hosts):
         raise folders.taken(out)
     folder = find(out, hosts)
-    if folder is None or is_dismissed(folder):
+    maker = folder_on(folder)
+    if folder is None or maker == 0 or (maker and run_of_host_0() != run_in(folder)):
         folder = hosts.folder(out)
         has_lost_its_label = read_ledger(folder).entries and not Label.read(folder)
         if run_in(folder) and not has_lost_its_label:

@@ -16,14 +16,13 @@ from pathlib import Path
 from threading import local
 from typing import TypeVar
 
-from msgspec import msgpack
-
 from gridsieve import plugins
 from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
 from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.holdings import AT_WORK
 from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts, kind_of_store
+from gridsieve.engine.cluster.inputs import Inputs
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
 from gridsieve.engine.cluster.parting import NEEDED, Parting
@@ -83,9 +82,10 @@ class Seat:
         self.is_leaving = False
         self.has_run = False  # a round
         self.given_out, self._scenario = out, scenario
-        self._copy = plugins.current()  # of the user's files
-        if self._copy and (resumes or not self.alone):
-            self._copy.recall_outputs(self.folder / FOLDER / OUTPUTS)
+        self._inputs: Inputs | None = None
+        if (copy := plugins.current()) and (resumes or hosts.store or not self.alone):
+            copy.recall_outputs(self.folder / FOLDER / OUTPUTS)
+            self._inputs = Inputs(copy, seals=not self.alone)
         self._terms = terms.of(scenario, slowdown, None if self.alone else hosts.spread)
         self._terms[terms.STORE] = kind_of_store(hosts)
         self._ledger, self._copies = Ledger(), local()
@@ -199,8 +199,7 @@ class Seat:
     def check(self) -> None:
         """Raises ``Superseded`` if this host is to join again, and else whatever has ended it."""
         self.tend()
-        if self._running is not None and self._running.is_done():
-            self._running.result()
+        self._raise_what_ended_it()
         for note in self._ledger.notes.get(_REFUSAL, []):
             if self._is_founder():
                 index = self._ledger.writers[note.author].index
@@ -277,32 +276,20 @@ class Seat:
 
         self.loop.run(self.member.note(topic, unless_told))
 
-    def require_same_inputs(self) -> None:
-        """Once plug-ins have started here, and before they run a round."""
-        if self._copy is None or (self.alone and not self.resumes):
+    @contextmanager
+    def starting_plug_ins(self) -> Iterator[None]:
+        """After the block, raises ``InputError`` if they have read other files than the run's."""
+        if self._inputs is None:
+            yield
             return
-        if not self.alone:
-            self._copy.seal()
-        own = terms.own_inputs(self._copy)
-
-        def untold(ledger: Ledger) -> bytes | None:
-            new = terms.news(own, terms.entered_inputs(ledger))
-            is_told = not new and terms.have_told(ledger, [self.writer])
-            return None if is_told else msgpack.encode(new)
-
-        while self.ledger.verdict is None and untold(self.ledger) is not None:
-            with suppress(OSError):
-                self.loop.run(self.member.note(terms.INPUTS, untold))
-                break
-            self._pause()
-        deadline = time.monotonic() + self.wait_s
-        while name := terms.differing_input(own, terms.entered_inputs(ledger := self.ledger)):
-            # It may yet turn out to be a log that another host's plug-in writes.
-            busy = (writer.id for writer in ledger.live() if writer.owns or writer.helps)
-            if terms.have_told(ledger, busy) or time.monotonic() > deadline:
-                raise InputError(f"the run has another version of {name}, or one host lacks it")
-            self._pause()
-        terms.take_outputs(self._copy, terms.entered_inputs(ledger))
+        with self._inputs.starting():
+            yield
+        settling = self._inputs.settle(self.member, self.wait_s, is_founder=self._is_founder())
+        with closing(self.loop.start(settling)) as job:
+            while not job.is_done(_LOOK_S):
+                self._raise_what_ended_it()
+            self._raise_what_ended_it()
+            job.result()
 
     def is_to_conclude(self) -> bool:
         return self.writer in self.ledger.writers and self._on_loop(self.member.is_to_conclude)
@@ -390,8 +377,7 @@ class Seat:
 
         return self.loop.run(call())
 
-    def _pause(self) -> None:
-        time.sleep(_LOOK_S)
+    def _raise_what_ended_it(self) -> None:
         if self._running is not None and self._running.is_done():
             self._running.result()
 
@@ -436,13 +422,8 @@ class Seat:
         if self._ledger.verdict is not None:
             return
         self._require_not_replaced()
-        if self._copy is not None and _has_placed(self._ledger.entries):
-            entered = terms.entered_inputs(self._ledger)
-            if name := terms.differing_input(self._copy.digests(), entered):
-                raise InputError(
-                    f"{self.given_out}: its run was started with another version of {name}. "
-                    "Give what it was started with, or name a new folder"
-                )
+        if self._inputs is not None and _has_placed(self._ledger.entries):
+            self._inputs.admit(self._ledger)
 
     def _require_not_replaced(self) -> None:
         """Of two machines under one index, the one that came later stays."""
@@ -458,6 +439,8 @@ class Seat:
             steps = tasks.start(self.member.run()), tasks.start(self._give_up_when_stuck())
             if self._scenario.disk_budget_gb:
                 tasks.start(self._keep_thinning())
+            if self._inputs is not None:
+                tasks.start(self._inputs.keep_telling(self.member))
             try:
                 await next(asyncio.as_completed(steps))
             except Superseded:

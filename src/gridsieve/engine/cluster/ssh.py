@@ -33,6 +33,7 @@ _ENDING_S = 2.0
 _TOLD_BYTES = 2000
 _FAR_END = "gridsieve.runner.far_end"
 _FAILED = 3
+BUSY = 4  # an earlier start of that part runs on
 _SSH_FAILED = 255  # its own status, and that of a far command which a signal has ended
 # So a shell stays with the part, and gives 128 + the signal. It outlasts one to the whole job.
 _SHELL = "exec " + shlex.join(["sh", "-c", 'trap : HUP INT TERM; "$@"; exit', "sh"])
@@ -164,7 +165,7 @@ class Remotes:
                 if is_calling_roll and not is_missing:
                     has_failed = status == _FAILED or remote.killer
                     raise (SimulatorError if has_failed else InputError)(remote.complaint())
-                if not remote.killer and (host, status) not in self._noted:
+                if not remote.killer and status != BUSY and (host, status) not in self._noted:
                     self._noted.add((host, status))
                     self._note(f"{remote.complaint()}\nIt is tried again.")
                 pause_s = self._pauses_s.get(host, RETRY_S)

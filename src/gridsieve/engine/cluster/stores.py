@@ -92,7 +92,7 @@ async def open_store(
     exits.callback(setattr, contacts, "vote", None)
     (await exits.enter_async_context(Tasks())).start(_keep_repairing(store))
     return Opened(
-        Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' disks", store.needs
+        Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' folders", store.needs
     )
 
 

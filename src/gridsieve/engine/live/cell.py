@@ -118,10 +118,10 @@ class Cell(Thread):
         configs = Configs(part, ports, restored.left_off)
         early = self._dispatcher.brief(configs, restored.states.values())
         crew.spawn(ports)
-        group = startup.spawn(configs, early)
-        start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
-        startup.warm_up(host.rig.usual_s or crew.round_trip_s())
-        self._seat.require_same_inputs()
+        with self._seat.starting_plug_ins():
+            group = startup.spawn(configs, early)
+            start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
+            startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._until(crew.is_ready, self._check_start)
         self._announce()
         checkpoint = self._send(recorder.cut(first)[0], "running")

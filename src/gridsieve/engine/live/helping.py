@@ -104,11 +104,11 @@ class Share(Thread):
         self._until(lambda: bool(self._all_ports))
         configs = Configs(part, self._all_ports, {} if first else None)
         early = self._new_orders()
-        group = startup.spawn(configs, [configs.order(*order) for order in early])
-        for order in early:
-            self._log_order(*order, first)
-        startup.warm_up()
-        host.seat.require_same_inputs()
+        with host.seat.starting_plug_ins():
+            group = startup.spawn(configs, [configs.order(*order) for order in early])
+            for order in early:
+                self._log_order(*order, first)
+            startup.warm_up()
         self._is_ready = True
         self._until(lambda: self._starts_at < math.inf)
 
