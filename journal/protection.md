@@ -35,3 +35,17 @@ It limits only the rise. A floor as well would force a current on the bus when a
 
 The ceiling lies one step above the last share. Had the table that in every round, the judge would take a genset for always at its limit, and ask nothing of its share. So it is recorded only while it binds.
 Noise alone makes it bind for a round or two. So it never counts against the island's capacity, and counts as a moving limit only after 20 rounds, if it began in a disturbed island.
+
+## The cut-out
+
+An isolated genset went on at 150% of its rating, since isolation shuts out only messages. A relay must disconnect it on more than `f` isolations, whatever its malware does.
+
+| option | outcome |
+|---|---|
+| The plant counts the neighbors' verdicts. | Not built. It is a central server: no cut or loss could stop it, and no signature is checked. |
+| The relay reads the records that its controller is sent anyway. | Not built. Neighbors send only what the node's digest shows that it lacks, and the malware writes that digest. A silent liar gets none. |
+| Neighbors send them unasked, in datagrams of their own. | Chosen. They pass the same weather, and the tape and both engines carry them like any other. |
+
+The relay keeps its records in an `Isolation` of its own, so signatures, generations and the count against `f` are the controller's code. Neighbors pass on others' isolations too, or slander could never reach it, and over `f` liars would look harmless.
+
+It commands its breaker by a setpoint that no converter could take, so no wire or tape changed. That command names its key's generation, as one may still be under way when a reinstatement closes the breaker.

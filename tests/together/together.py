@@ -106,6 +106,12 @@ def draw(seed: int) -> Draw:
     if random := has("split", 0.5):
         lines = [["side/0", "side/1"], ["side/2", "side/3"]]
         found.acts.append((random.randrange(30, 300), {"do": "line", "lines": lines, "for": 120}))
+    if random := has("restored cut", 0.3):
+        at = random.randrange(30, 250)
+        found.acts.append((at, {"do": "cut", "nodes": ["side/2"]}))
+        found.acts.append((at + 80, {"do": "restore", "nodes": ["side/2"]}))
+    if has("cut-out", 0.5):
+        tables["island"][0]["trip_isolated_after_ms"] = 30
     if random := has("stall", 0.3):
         found.acts.append((random.randrange(30, 400), "stall"))
     if has("hosts", 0.4):

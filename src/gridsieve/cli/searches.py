@@ -41,7 +41,7 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
     "--channels", is_flag=True, help="Also draw false data on any channel, and duty cycles."
 )
 @click.option("--splits", is_flag=True, help="Also draw splits, and lies about breakers.")
-@click.option("--protection", is_flag=True, help="Also draw overcurrent relays and ramps.")
+@click.option("--protection", is_flag=True, help="Also draw relays, cut-outs and ramps.")
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option

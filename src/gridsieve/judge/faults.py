@@ -98,6 +98,7 @@ class Faults:
         self._told: list[Effect] = []  # the slow syncs that were told by hand
         spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
         self._orders: list[list[CaseHit]] = [[] for _ in graph.names]
+        self._restores = [hit for hit in case.hits if hit.event.do == "restore" and hit.event.nodes]
         self._add_reinstatements()
         for hit in case.hits:
             if hit.event.kind.ends_quiet:
@@ -200,7 +201,14 @@ class Faults:
         inside = self._mask(named.intersection(event.nodes) if event.links else named)
         sends, receives = inside[graph.subject], inside[graph.observer]
         if event.do == "cut":
-            self._add("cut", *span, sends & ~receives if event.one_way else sends != receives)
+            cut = sends & ~receives if event.one_way else sends != receives
+            for order in self._restores if event.until is None else ():
+                if (order.event.at, order.number) > (event.at, hits[0].number):
+                    own = self._mask({order.node})
+                    ended = cut & (own[graph.subject] | own[graph.observer])
+                    self._add("cut", span[0], order.start, ended)
+                    cut = cut & ~ended
+            self._add("cut", *span, cut)
             return
         if event.do == "intercept":
             for sender, receiver in (link for link in event.links if named.issuperset(link)):

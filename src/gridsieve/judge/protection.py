@@ -1,4 +1,4 @@
-"""What the overcurrent relays made of the stated converters and lines."""
+"""What the relays made of the stated converters and lines."""
 
 import numpy as np
 
@@ -25,7 +25,7 @@ def protected(planned: Conditions, relays: list[Relay], is_open: Array) -> Condi
         if relay.lines:
             closed[:, relay.lines] &= ~rounds[:, None]
         else:
-            off[:, relay.watches] = rounds
+            off[:, relay.watches] |= rounds
     return planned._replace(
         min_share=np.where(off, 0.0, planned.min_share),
         max_share=np.where(off, 0.0, planned.max_share),

@@ -9,7 +9,7 @@ from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
 from gridsieve.judge.scorecard import finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER, NOTICE, QUIET, Array
-from gridsieve.judge.verdict import Cause, Trip
+from gridsieve.judge.verdict import Cause, Liar, Trip
 from gridsieve.scenario.protection import Relay
 
 
@@ -42,6 +42,16 @@ class Trips:
                     chunk.rounds < (trip.until or NEVER)
                 )
 
+    def disconnection(self, liar: Liar) -> int | None:
+        """The rounds from its first lie until it was cut out, unless it was reinstated first."""
+        orders = self._setting.faults.reinstated[self._setting.graph.index[liar.node]]
+        cleaned = min((at for at in orders if at > liar.first_lie), default=NEVER)
+        for trip in self.all:
+            is_its = trip.is_cut_out and trip.bus == liar.node and trip.round < cleaned
+            if is_its and (trip.until or NEVER) > liar.first_lie:
+                return max(trip.round - liar.first_lie, 0)
+        return None
+
     def problems(self) -> list[str]:
         return [
             f"{trip.part} tripped in round {trip.round}, and the rounds before are not on record"
@@ -51,6 +61,11 @@ class Trips:
 
     def _trip(self, chunk: Chunk, at: int, round: int, row: int) -> Trip:
         relay = self._setting.grid.relays[at]
+        if relay.is_cut_out:
+            carried = finite(abs(chunk.protection["current_a"][max(row - 1, 0), at]))
+            is_honest = self._setting.timeline.is_honest(relay.watches, max(round - 1, 0))
+            cause: Cause | None = None if is_honest else "held"
+            return Trip(part=relay.name, bus=relay.bus, round=round, amperes=carried, cause=cause)
         earlier = [one for one in self._standing.values() if one.round < round]
         reach = relay.rounds(self._setting.case.settings.round_ms) + QUIET
         after = next((one.part for one in reversed(earlier) if round - one.round <= reach), None)

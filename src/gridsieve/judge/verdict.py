@@ -195,16 +195,20 @@ class Split(Struct):
 
 
 class Trip(Struct, kw_only=True):
-    """An overcurrent relay's opening."""
+    """The opening of an overcurrent relay, or of an isolated converter's cut-out."""
 
     part: str  # a converter's full name, or those of a line's ends
     bus: str  # that converter, or the line's start
     round: int  # the first in which it was open
-    until: int | None = None  # the round in which a `restore` closed it
+    until: int | None = None  # the round in which a `restore` or a reinstatement closed it
     amperes: float | None = None  # the most while its time ran; None if those rows are missing
-    limit_a: float
+    limit_a: float | None = None  # None for a cut-out
     after: str | None = None  # the part whose trip it followed
     cause: Cause | None = None  # why the controllers could not have prevented it
+
+    @property
+    def is_cut_out(self) -> bool:
+        return self.limit_a is None
 
     @property
     def preventable(self) -> bool:
@@ -224,6 +228,7 @@ class Liar(Struct, kw_only=True):
     isolated_by: int  # how many of those marked it `hijacked`
     left_out_by: int  # how many marked it `hijacked`, `faulty` or `suspect`
     rounds_to_isolation: int | None  # until the last of them; None if one never did
+    rounds_to_disconnection: int | None = None  # until its cut-out opened
     rounds_to_left_out: int | None = None  # the same, for any of the three verdicts
     fate: Fate = "unnoticed"  # isolated or left out by all of them, noticed by some, or by none
 

@@ -59,7 +59,7 @@ def check(scenario: Scenario, place: Place) -> None:
     for island in scenario.islands:
         if scenario.rig and island.relay_count:
             here = Place(place.file, f"island {island.name!r}")
-            raise here.error("trip_above and max_a need a simulated plant")
+            raise here.error("trip_above, max_a and trip_isolated_after_ms need a simulated plant")
         for bus in island.equipped_buses:
             here = Place(place.file, f"bus {bus.name!r} of island {island.name!r}")
             if scenario.rig:

@@ -125,6 +125,8 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             del island["meters"]
         if island["dynamics"] == scenario.converters.dynamics:  # so it follows an override
             del island["dynamics"]
+        if island["trip_isolated_after_ms"] is None:
+            del island["trip_isolated_after_ms"]
         if island["policy"] is None:
             del island["policy"], island["options"]
         if island["plant"] is None:

@@ -148,6 +148,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     volts: Volts = 380.0
     droop: Droop = 0.05
     dynamics: bool = False  # whether its plant has capacitors, inductors and converter loops
+    trip_isolated_after_ms: Size | None = None  # left out, an isolated converter stays connected
     buses: list[Bus]
     lines: list[Line] = []
     meters: list[Meter] = []
@@ -183,9 +184,10 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def relay_count(self) -> int:
-        """How many of its converters and lines trip on overcurrent."""
+        """How many relays can disconnect its converters and lines."""
         settings = [bus.trip_above for bus in self.buses] + [line.max_a for line in self.lines]
-        return sum(setting is not None for setting in settings)
+        cut_outs = 0 if self.trip_isolated_after_ms is None else len(self.converters)
+        return sum(setting is not None for setting in settings) + cut_outs
 
     @property
     def bus_order(self) -> list[Bus]:
@@ -289,6 +291,8 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 
     @property
     def can_hit_a_meter(self) -> bool:
+        if self.do == "restore":  # of a cut
+            return not self.lines
         return not self.kind.moves_grid and self.sensor != "current" and self.attack != "actuator"
 
     def active(self, round: int) -> bool:
@@ -310,6 +314,8 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 
     def actors_on(self, island: Island) -> list[str]:
         """The nodes that carry it out on an island that it touches. That one's name: its plant."""
+        if self.do == "restore" and self.nodes:  # it may end a cut
+            return [island.name, *(end for link in self.links_on(island) for end in link)]
         if self.kind.target == "plant":
             return [island.name]
         if self.kind.target == "network":

@@ -1,7 +1,7 @@
-"""The overcurrent relays of converters and lines, as a scenario states them."""
+"""The relays of converters and lines, as a scenario states them."""
 
 from collections import Counter
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 from gridsieve.scenario.model import Island, Line
@@ -18,6 +18,7 @@ class Relay(NamedTuple):
     lines: tuple[int, ...]  # that it opens: all between the same two buses. A converter's has none.
     setting_a: float
     after_ms: float | None
+    is_cut_out: bool = False  # it acts on its neighbors' isolations, and on no current
 
     def rounds(self, round_ms: float) -> int:
         after_ms = TRIP_AFTER_MS if self.after_ms is None else self.after_ms
@@ -25,7 +26,7 @@ class Relay(NamedTuple):
 
 
 def relays(island: Island) -> list[Relay]:
-    """Those of converters, and then those of lines."""
+    """The overcurrent relays of converters, those of lines, and the cut-outs."""
     found, seen = [], Counter[str]()
     for at, bus in enumerate(island.converters):
         if bus.trip_above and bus.rating_kw:
@@ -38,6 +39,9 @@ def relays(island: Island) -> list[Relay]:
             name += f" ({seen[name]})" if seen[name] > 1 else ""
             parallel = tuple(n for n, one in enumerate(island.lines) if _ends(one) == _ends(line))
             found.append(Relay(name, start, at, parallel, line.max_a, line.trip_after_ms))
+    if island.trip_isolated_after_ms is not None:
+        for at, node in enumerate(island.nodes[: len(island.converters)]):
+            found.append(Relay(f"{node} (cut-out)", node, at, (), inf, None, is_cut_out=True))
     return found
 
 

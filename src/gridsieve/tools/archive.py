@@ -27,6 +27,7 @@ from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
 from gridsieve.scenario.kinds import KINDS as EVENT_KINDS
+from gridsieve.scenario.kinds import RESTORABLE
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system import folders
 
@@ -157,7 +158,7 @@ def end_at_restores(bus: str, hits: list[ArchivedHit], events: Sequence[Event]) 
 
     orders = [hit for hit in hits if hit.do == "restore"]
     for hit in hits if orders else ():
-        if hit.do in ("trip", "limit", "line") and hit.until is None:
+        if hit.do in RESTORABLE and hit.until is None:
             left = parts(hit)
             for order in (order for order in orders if order.round > hit.round):
                 if not (left := left - parts(order)):

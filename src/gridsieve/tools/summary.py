@@ -105,7 +105,10 @@ def left_out(verdict: Verdict) -> str:
 
 def blackout(verdict: Verdict) -> str:
     """What a headline must add if relays tripped or a section was dead, whatever the promises."""
-    trips = f". {counted(len(verdict.trips), 'trip')} on overcurrent" if verdict.trips else ""
+    cut_out = len({one.bus for one in verdict.trips if one.is_cut_out})
+    tripped = sum(not one.is_cut_out for one in verdict.trips)
+    trips = f". {counted(cut_out, 'converter')} cut out" if cut_out else ""
+    trips += f". {counted(tripped, 'trip')} on overcurrent" if tripped else ""
     if not (dead := verdict.dead_sections()):
         return trips
     sections = list(dict.fromkeys(words.section(one) for _, one in dead))

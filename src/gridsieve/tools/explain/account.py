@@ -19,11 +19,12 @@ from gridsieve.records import log
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.damage import Damage
 from gridsieve.runfolder.names import SCENARIO
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Island, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
 from gridsieve.tools.archive import Archive, ArchivedHit, Change, IslandArchive
 from gridsieve.tools.explain.audit import Audit, AuditedIsolation, Charges, Reinstatement
+from gridsieve.tools.explain.converter import at_the_end
 from gridsieve.tools.explain.grounds import grounds
 
 _LIMITS = (
@@ -154,7 +155,10 @@ def _explain(
         name for name in views if not (name in sent_stores or (folder / "state" / name).exists())
     ]
     sections = (
-        _so_far(node, charges, note, away) if note else _headline(node, charges, len(views), blind),
+        _so_far(node, charges, note, away)
+        if note
+        else _headline(node, charges, len(views), blind, island),
+        at_the_end(archived, node) if reported and not (unfinished or flaws) else (),
         *map(_isolation, charges.isolations),
         charges.orders(node),
         *map(_doubt, doubts),
@@ -243,15 +247,18 @@ def _so_far(node: str, charges: Charges, note: str, away: list[str]) -> Iterator
         )
 
 
-def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Iterator[str]:
+def _headline(
+    node: str, charges: Charges, neighbors: int, damaged: bool, island: Island
+) -> Iterator[str]:
     counted = [each for each in charges.isolations if not each.hijacked_observer]
     rounds = [each.round for each in counted if each.round is not None]
     observers = {each.observer for each in counted if each.round is not None}
     slanderers = {each.observer for each in charges.isolations if each.hijacked_observer}
     if rounds:
+        stays = f" {ISOLATION}" if island.trip_isolated_after_ms is None else ""
         yield (
             f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
-            f"first in round {min(rounds)}. {ISOLATION}"
+            f"first in round {min(rounds)}.{stays}"
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."

@@ -84,7 +84,7 @@ def _relays(scenario: Scenario, island: Island, random: Random) -> None:
 
 
 def add_protection(scenario: Scenario) -> Scenario:
-    """Relays on converters and lines, and ramps. Some relays are too tight for an ordinary day."""
+    """Relays, cut-outs and ramps. Some relays are too tight for an ordinary day."""
     random, (island,) = Random(f"fuzz/{scenario.seed}/protection"), scenario.islands
     times = [scenario.round_ms * rounds for rounds in (1, 10, 10, 30, 30, 300)]
     for bus in random.sample(island.converters, random.randint(1, len(island.converters))):
@@ -101,4 +101,6 @@ def add_protection(scenario: Scenario) -> Scenario:
         scenario.events.append(
             Event(at=random.randrange(scenario.rounds), do="restore", nodes=guarded)
         )
+    if random.random() < 0.5:
+        island.trip_isolated_after_ms = scenario.round_ms * random.choice((0, 2, 20))
     return scenario
