@@ -9,7 +9,7 @@ from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.plant import Plant
 from gridsieve.records import raw
-from gridsieve.tools import summary
+from gridsieve.tools import check, summary
 
 AMPERES = 1000 / 380  # for each kW
 GUARDED = {"trip_above": 1.2}
@@ -194,6 +194,15 @@ def test_a_step_that_no_genset_can_follow_is_no_fault_of_the_controllers(tmp_pat
     built = site(load(250, "x", 2), each={"ramp_kw_per_s": 10}, load_kw=60, rounds=900)
     verdict = run(built, tmp_path).verdict
     assert verdict.unsafe_incidents.keys() == {"overload", "held"}
+
+
+def test_check_names_the_relays_that_the_loads_alone_would_trip():
+    steps = load(2500, "y", 3), load(2700, "x", 1.2)
+    built = site(*steps, feeder={"max_a": 60}, a={"trip_above": 0.8}, rounds=3000)
+    analysis = check.analyse(built)
+    found = [(one.part, one.round) for one in analysis.islands[0].overcurrents]
+    assert found == [("i/x to i/y", 2500), ("i/a", 2700)]
+    assert "i/x to i/y, which TRIPS above 60.0 A" in check.describe(analysis)
 
 
 def test_the_keys_are_columns_too(tmp_path):

@@ -9,6 +9,7 @@ SEEDS = [13, 26]
 def test_the_seeds_bring_these_features_together():
     drawn = set().union(*(together.draw(seed).features for seed in SEEDS))
     wanted = {"hosts", "spread", "strict time", "budget", "injected", "policy", "program", "split"}
+    wanted |= {"relay_count", "cut-out", "restored cut"}
     assert wanted <= drawn
 
 
