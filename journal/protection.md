@@ -27,7 +27,7 @@ A wrong guess: a hijacked converter's trip was at first never the controllers' d
 
 Equal shares alone blamed too much. Of 321 drawn runs, 92 had trips and 10 blamed the controllers. Nine of those were sections that had collapsed with every converter at its ceiling, or had a converter that was down or hijacked, where the load flow says little. So spent converters are a cause, and the free ones answer for another only if they let its voltage go.
 
-A `step` is no cause if the current was already above its fair value, by enough to matter, before the steps of the last 20 rounds. A lie that trips a relay within 20 rounds, while large loads also step, can still be laid to the step. Any blackout breaks `safe` all the same.
+A `step` is no cause if the current was already above its fair value, by enough to matter, before each of the steps of the last 20 rounds. A lie that trips a relay within 20 rounds, while large loads also step, can still be laid to the step. Any blackout breaks `safe` all the same.
 
 ## The ramp
 
@@ -49,3 +49,16 @@ An isolated genset went on at 150% of its rating, since isolation shuts out only
 The relay keeps its records in an `Isolation` of its own, so signatures, generations and the count against `f` are the controller's code. Neighbors pass on others' isolations too, or slander could never reach it, and over `f` liars would look harmless.
 
 It commands its breaker by a setpoint that no converter could take, so no wire or tape changed. That command names its key's generation, as one may still be under way when a reinstatement closes the breaker.
+
+## Measured
+
+1,989 drawn runs of up to 32 controllers had relays and ramps, a third of them other hardware and a quarter splits. 998 had the cut-out.
+
+| | count |
+|---|---|
+| Converters cut out; honest ones among them | 669; 0 |
+| Trips on overcurrent: `held`, `overload`, `step`, `unseen`, no cause | 864, 608, 64, 8, 112 |
+| Runs with a failure of the controllers | 120 |
+
+Most of those 120 do not fail without the new keys: trips and ramps take a grid near an overload, where the controller is known to be weak.
+Thirteen trips without a cause were read round by round. Nine were overshoots in start-up or drifts beside liars and broken sensors, which equal shares would have spared. Three were marginal, and one was a step that had been measured against start-up's transient, which is mended.

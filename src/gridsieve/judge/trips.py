@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridsieve.judge import causes
+from gridsieve.judge import causes, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
 from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
@@ -131,7 +131,7 @@ def _is_beyond_them(chunk: Chunk, relay: Relay, flow: SectionFlow) -> Array:
 def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     """Whether a step began it, and left them less time than the promises give them.
 
-    What the current was above its fair value before the step is of their making.
+    What the current was above its fair value before each recent step is of their making.
     """
     setting, relay = chunk.setting, chunk.setting.grid.relays[at]
     rounds, onset = relay.rounds(setting.case.settings.round_ms), int(timed[0])
@@ -139,12 +139,13 @@ def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     is_urgent = _is_their_limit(chunk, relay) and chunk.started[onset]
     if not steps[onset] or rounds > (NOTICE if is_urgent else QUIET):
         return None
-    first = max(onset - NOTICE, 0)
-    before = first + int(steps[first:].argmax()) - 1
-    amperes, unfair_a = np.abs(chunk.protection["current_a"][:, at]), 0.0
-    if before >= 0 and chunk.plant_present[before].all():
-        for flow in _flows_at(chunk, relay, np.array([before])):
-            unfair_a = max(amperes[before] - _fair_amperes(chunk, at, flow)[0], 0.0)
+    first, amperes = max(onset - NOTICE, 0), np.abs(chunk.protection["current_a"][:, at])
+    befores = np.array([first + start - 1 for start, _ in windows.spans(steps[first : onset + 1])])
+    unfair_a = 0.0
+    if befores[0] >= 0 and chunk.plant_present[befores].all():
+        found = _flows_at(chunk, relay, befores)
+        beyond = [(amperes[one.rows] - _fair_amperes(chunk, at, one)).min() for one in found]
+        unfair_a = max(min(beyond, default=0.0), 0.0)
     return "step" if amperes[timed].min() - unfair_a >= FULL * relay.setting_a else None
 
 
