@@ -1,5 +1,6 @@
 """The relay that disconnects an isolated converter, and the story that `blackout` tells."""
 
+import pandas as pd
 import pytest
 from test_plant_protection import run
 
@@ -12,6 +13,7 @@ from gridsieve.plant.protection import DISCONNECT
 from gridsieve.records import raw
 from gridsieve.tools import summary
 from gridsieve.tools.explain import explain
+from gridsieve.tools.export import export
 
 LIAR, NEIGHBORS = "i/0", ["i/1", "i/2", "i/3"]
 
@@ -101,6 +103,13 @@ def test_a_command_from_before_a_reinstatement_does_nothing_and_a_trip_outlasts_
     columns = [raw.plant_column(row, name, island.size) for name in names]
     again.resume(*columns, raw.plant_equipment(row, island))
     assert again.step(50) and again.share[0] == 0 and again.share[1] > 0.4
+
+
+def test_the_exported_readings_have_the_lines_currents_after_it(tmp_path):
+    done = run(site(hijack(), rounds=300), tmp_path)
+    export(done.folder, tmp_path / "set")
+    rows = pd.read_parquet(tmp_path / "set" / "readings.parquet")
+    assert done.verdict.trips and rows["current_pu"].notna().all()
 
 
 def test_a_bad_delay_is_refused():

@@ -3,12 +3,14 @@
 import msgspec
 import numpy as np
 import pytest
+from plant_wrapped import Wrapped
 
 import gridsieve
 from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.plant import Plant
 from gridsieve.records import raw
+from gridsieve.scenario import to_dict
 from gridsieve.tools import check, summary
 
 AMPERES = 1000 / 380  # for each kW
@@ -64,6 +66,19 @@ def test_a_feeder_trips_on_time_and_its_blackout_breaks_safe_until_it_is_restore
     lost_kwh = (30 * 45 + 10 * 100) / 360_000
     assert section.tripped and section.unserved_kwh == pytest.approx(lost_kwh, rel=0.02)
     assert "1 trip on overcurrent. Dead: i/y" in summary.headline(verdict)
+
+
+def test_the_users_own_plant_obeys_them(tmp_path):
+    events = load(50, "y", 3), load(70, "x", 1.5)
+    keys = {"feeder": {"max_a": 60}, "a": {"trip_above": 0.8}, "rounds": 100}
+    built = gridsieve.build(to_dict(site(*events, **keys)), overrides={"island.plant": Wrapped})
+    done = run(built, tmp_path)
+    assert [(one.part, one.round) for one in done.verdict.trips] == [
+        ("i/x to i/y", 60),
+        ("i/a", 80),
+    ]
+    last = done.frame("protection").query("round == 99")
+    assert last["current_a"].tolist() == pytest.approx([0, 0], abs=1e-3)
 
 
 def test_a_current_that_falls_in_time_trips_nothing(tmp_path):
