@@ -119,7 +119,8 @@ def test_sensors_that_read_in_steps_are_off_by_whole_steps(tmp_path, lie):
 class Counter(Screened):
     def judge(self, own, neighbor):
         amperes = neighbor.message.share * self.site.grid.ratings[neighbor.index] / 0.38
-        if any(abs(each - round(each)) > 1e-6 for each in (amperes, 3800 * neighbor.message.voltage)):
+        counts = amperes, 3800 * neighbor.message.voltage
+        if any(abs(each - round(each)) > 1e-6 for each in counts):
             return Finding(SUSPECT, "it reads between two steps")
 """
     )
