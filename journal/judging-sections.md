@@ -42,3 +42,13 @@ The false alarms took a third campaign, in which liars are reinstated as their l
 The other mend was to let no vote make a node doubt its contact. Then a contact that sticks closed would never be `faulty`, as no current shows that fault. A test has both worlds. So the judge was mended, and one liar still excuses nothing.
 
 Beside that, `watchers` had not counted a `byzantine` that signs false contacts, which `attack` draws.
+
+After these mends, 1,300 of those drawn runs had no failure of `stale` and no false alarm.
+
+## The duty to name a feigned opening
+
+The design asked that a lie about two lines which carry current be named. That cannot be kept: two far ends that share no neighbor may both be the liars.
+Over `f` of the liar's own neighbors cannot all be, so the duty is theirs. It needs no current, only their contacts.
+
+My first deadline was 50 rounds, as for a sensor, and 2 of 400 drawn runs missed it. A neighbor that was just reinstated has to wait for the liar's next reading, which can take 80 rounds. With 200, the duty was tested in 323 of those 1,300 runs, and the slowest took 72.
+It binds only if the event pins `claim = "feign"`, as a drawn claim is not on record.

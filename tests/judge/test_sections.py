@@ -226,6 +226,21 @@ def test_one_liar_about_a_breaker_excuses_no_mark(tmp_path):
     assert ("stale", "switching is not blamed") in broken(run.judge())
 
 
+@pytest.mark.parametrize(("watchers", "due"), [("def", True), ("de", False)])
+def test_a_feigned_opening_must_be_named_once_over_f_neighbors_see_it(tmp_path, watchers, due):
+    isle = ship()
+    for line in isle["lines"]:
+        line["watchers"] = list(watchers)
+    run = calm(tmp_path / "run", lies("feign", "i/d"), isle=isle)
+    holds(run)
+    if due:
+        assert run.judge().promises["caught"] == "held"
+        run.drop("verdicts", "subject == 'i/d' and observer == 'i/a' and verdict == 'suspect'")
+        fails(run, "caught", "rounds until a feigned opening is named")
+    else:
+        assert run.judge().promises["caught"] == "not_exercised"
+
+
 def test_a_section_is_outvoted_by_itself(tmp_path):
     liars = event(100, "hijack", "i/d", "i/e", attack="constant", share=0.0)
     run = sail(tmp_path, TIE, liars, control={"f": 2})
