@@ -3,13 +3,15 @@
 import msgspec
 import numpy as np
 import pytest
+from plant_wrapped import Wrapped
 
 import gridsieve
 from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.plant import Plant
 from gridsieve.records import raw
-from gridsieve.tools import summary
+from gridsieve.scenario import to_dict
+from gridsieve.tools import check, summary
 
 AMPERES = 1000 / 380  # for each kW
 GUARDED = {"trip_above": 1.2}
@@ -64,6 +66,19 @@ def test_a_feeder_trips_on_time_and_its_blackout_breaks_safe_until_it_is_restore
     lost_kwh = (30 * 45 + 10 * 100) / 360_000
     assert section.tripped and section.unserved_kwh == pytest.approx(lost_kwh, rel=0.02)
     assert "1 trip on overcurrent. Dead: i/y" in summary.headline(verdict)
+
+
+def test_the_users_own_plant_obeys_them(tmp_path):
+    events = load(50, "y", 3), load(70, "x", 1.5)
+    keys = {"feeder": {"max_a": 60}, "a": {"trip_above": 0.8}, "rounds": 100}
+    built = gridsieve.build(to_dict(site(*events, **keys)), overrides={"island.plant": Wrapped})
+    done = run(built, tmp_path)
+    assert [(one.part, one.round) for one in done.verdict.trips] == [
+        ("i/x to i/y", 60),
+        ("i/a", 80),
+    ]
+    last = done.frame("protection").query("round == 99")
+    assert last["current_a"].tolist() == pytest.approx([0, 0], abs=1e-3)
 
 
 def test_a_current_that_falls_in_time_trips_nothing(tmp_path):
@@ -194,6 +209,15 @@ def test_a_step_that_no_genset_can_follow_is_no_fault_of_the_controllers(tmp_pat
     built = site(load(250, "x", 2), each={"ramp_kw_per_s": 10}, load_kw=60, rounds=900)
     verdict = run(built, tmp_path).verdict
     assert verdict.unsafe_incidents.keys() == {"overload", "held"}
+
+
+def test_check_names_the_relays_that_the_loads_alone_would_trip():
+    steps = load(2500, "y", 3), load(2700, "x", 1.2)
+    built = site(*steps, feeder={"max_a": 60}, a={"trip_above": 0.8}, rounds=3000)
+    analysis = check.analyse(built)
+    found = [(one.part, one.round) for one in analysis.islands[0].overcurrents]
+    assert found == [("i/x to i/y", 2500), ("i/a", 2700)]
+    assert "i/x to i/y, which TRIPS above 60.0 A" in check.describe(analysis)
 
 
 def test_the_keys_are_columns_too(tmp_path):

@@ -112,6 +112,12 @@ def draw(seed: int) -> Draw:
     if random := has("restore", 0.3):
         round, node = random.randrange(30, 200), {"nodes": ["side/3"]}
         found.acts += [(round, {"do": "trip"} | node), (round + 60, {"do": "restore"} | node)]
+    if random := has("restored cut", 0.3):
+        at = random.randrange(30, 250)
+        found.acts.append((at, {"do": "cut", "nodes": ["side/2"]}))
+        found.acts.append((at + 80, {"do": "restore", "nodes": ["side/2"]}))
+    if has("cut-out", 0.5):
+        tables["island"][0]["trip_isolated_after_ms"] = 30
     if random := has("stall", 0.3):
         found.acts.append((random.randrange(30, 400), "stall"))
     if has("hosts", 0.4):

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from gridsieve.judge import causes
+from gridsieve.judge import causes, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
 from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
 from gridsieve.judge.scorecard import finite
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER, NOTICE, QUIET, Array
-from gridsieve.judge.verdict import Cause, Trip
+from gridsieve.judge.verdict import Cause, Liar, Trip
 from gridsieve.scenario.protection import Relay
 
 
@@ -42,6 +42,16 @@ class Trips:
                     chunk.rounds < (trip.until or NEVER)
                 )
 
+    def disconnection(self, liar: Liar) -> int | None:
+        """The rounds from its first lie until it was cut out, unless it was reinstated first."""
+        orders = self._setting.faults.reinstated[self._setting.graph.index[liar.node]]
+        cleaned = min((at for at in orders if at > liar.first_lie), default=NEVER)
+        for trip in self.all:
+            is_its = trip.is_cut_out and trip.bus == liar.node and trip.round < cleaned
+            if is_its and (trip.until or NEVER) > liar.first_lie:
+                return max(trip.round - liar.first_lie, 0)
+        return None
+
     def problems(self) -> list[str]:
         return [
             f"{trip.part} tripped in round {trip.round}, and the rounds before are not on record"
@@ -51,6 +61,11 @@ class Trips:
 
     def _trip(self, chunk: Chunk, at: int, round: int, row: int) -> Trip:
         relay = self._setting.grid.relays[at]
+        if relay.is_cut_out:
+            carried = finite(abs(chunk.protection["current_a"][max(row - 1, 0), at]))
+            is_honest = self._setting.timeline.is_honest(relay.watches, max(round - 1, 0))
+            cause: Cause | None = None if is_honest else "held"
+            return Trip(part=relay.name, bus=relay.bus, round=round, amperes=carried, cause=cause)
         earlier = [one for one in self._standing.values() if one.round < round]
         reach = relay.rounds(self._setting.case.settings.round_ms) + QUIET
         after = next((one.part for one in reversed(earlier) if round - one.round <= reach), None)
@@ -116,7 +131,7 @@ def _is_beyond_them(chunk: Chunk, relay: Relay, flow: SectionFlow) -> Array:
 def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     """Whether a step began it, and left them less time than the promises give them.
 
-    What the current was above its fair value before the step is of their making.
+    What the current was above its fair value before each recent step is of their making.
     """
     setting, relay = chunk.setting, chunk.setting.grid.relays[at]
     rounds, onset = relay.rounds(setting.case.settings.round_ms), int(timed[0])
@@ -124,12 +139,13 @@ def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     is_urgent = _is_their_limit(chunk, relay) and chunk.started[onset]
     if not steps[onset] or rounds > (NOTICE if is_urgent else QUIET):
         return None
-    first = max(onset - NOTICE, 0)
-    before = first + int(steps[first:].argmax()) - 1
-    amperes, unfair_a = np.abs(chunk.protection["current_a"][:, at]), 0.0
-    if before >= 0 and chunk.plant_present[before].all():
-        for flow in _flows_at(chunk, relay, np.array([before])):
-            unfair_a = max(amperes[before] - _fair_amperes(chunk, at, flow)[0], 0.0)
+    first, amperes = max(onset - NOTICE, 0), np.abs(chunk.protection["current_a"][:, at])
+    befores = np.array([first + start - 1 for start, _ in windows.spans(steps[first : onset + 1])])
+    unfair_a = 0.0
+    if befores[0] >= 0 and chunk.plant_present[befores].all():
+        found = _flows_at(chunk, relay, befores)
+        beyond = [(amperes[one.rows] - _fair_amperes(chunk, at, one)).min() for one in found]
+        unfair_a = max(min(beyond, default=0.0), 0.0)
     return "step" if amperes[timed].min() - unfair_a >= FULL * relay.setting_a else None
 
 
