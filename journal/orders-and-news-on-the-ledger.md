@@ -45,3 +45,14 @@ At first a host 0 that restarted read every log from its first segment. After al
 Planned faults are no longer logged. The reader works them out from the scenario, the rounds that count, and the round in which each epoch says that it had an injected event. So an event is told once, and only if it ran.
 
 `explain` asks its host for a small run folder: the scenario, the keys, and the island's stores from its last checkpoint and the segments since. So it works on any host, and shows no store that a takeover would roll back. The stores that used to travel with each isolation are gone.
+
+## Figures
+
+One run each, of 192 controllers in 12 islands on 4 cores, with 24 injections of a load.
+
+| | one machine | three hosts on loopback |
+|---|---|---|
+| From the request to the confirmation, median and worst | 7 and 25 ms | 46 and 190 ms |
+| Events that began late | 0 | 0 |
+
+A glance at a segment of 63 kB takes 0.2 ms for the news, and 6.7 ms with the rows that an open page needs. There are four segments a second.
