@@ -87,7 +87,8 @@ def _first_changes(setting: Setting, outage: _Outage) -> Iterator[int]:
     for series in setting.case.settings.series:
         rounds, values = np.frombuffer(series.rounds, np.intc), np.frombuffer(series.values)
         changes = rounds[np.diff(values, prepend=np.nan) != 0]
-        start, until, *_ = *changes[changes >= outage.rounds.start][:2].tolist(), NEVER, NEVER
+        later: list[int] = changes[changes >= outage.rounds.start][:2].tolist()
+        start, until, *_ = *later, NEVER, NEVER
         if start in outage.rounds and outage.took(start, until):
             yield start
 
