@@ -44,7 +44,8 @@ _COPIES = 2  # of its own records, that a host of several is to have room for
 class Cell(Thread):
     """Runs from the islands' restoring until the ledger has their end, or their next epoch.
 
-    Its processes die with this thread. An ``error`` ends this host's part in the run.
+    Its processes die with this thread. An ``error`` ends this host's part in the run. Whatever else
+    ends that, the launcher finds it, and tells the cell that it ``is_leaving``.
     """
 
     def __init__(self, host: Host, outbox: Outbox, duties: dict[int, Duty]) -> None:
@@ -150,7 +151,6 @@ class Cell(Thread):
             if supervision.is_over() or self._is_in_a_hurry():
                 self._is_over = True
                 break
-            self._seat.check()
             group.clock.pause(not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
@@ -188,7 +188,6 @@ class Cell(Thread):
         began = cut_at = time.monotonic()
         self._count(rounds)
         while self._crew.is_awaited(is_patient=not (has_failed or self._is_in_a_hurry())):
-            self._seat.check()
             time.sleep(_LOOK_S)
             self._count(rounds)
             if self.is_leaving and time.monotonic() > began + _LAST_RECORDS_S:
@@ -242,7 +241,6 @@ class Cell(Thread):
         return stop is not None and bool(stop.failure or self._host.is_interrupted())
 
     def _check(self) -> None:
-        self._seat.check()
         if self.is_leaving:
             raise Dismissed
 
