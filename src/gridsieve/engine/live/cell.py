@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
+from functools import partial
 from queue import SimpleQueue
 from threading import Thread
 from typing import Literal
@@ -120,7 +121,10 @@ class Cell(Thread):
         early = self._dispatcher.brief(configs, restored.states.values())
         crew.spawn(ports)
         with self._seat.starting_plug_ins():
-            group = startup.spawn(configs, early)
+            spawn = partial(startup.spawn, configs, early)
+            # A class has all that its caller holds, and some of that is bound to its thread.
+            is_forked = plugins.needs_fork(part.scenario)
+            group = host.errands.ask(spawn, self._check) if is_forked else spawn()
             start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
             startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._until(crew.is_ready, self._check_start)

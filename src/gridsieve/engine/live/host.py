@@ -11,6 +11,7 @@ from gridsieve.engine.live.judging import LocalJudge
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Detached
 from gridsieve.scenario.model import Scenario
+from gridsieve.system.errands import Errands
 
 
 @dataclass
@@ -30,6 +31,7 @@ class Host:
     is_interrupted: Callable[[], bool]
     rig: RigTimes = field(default_factory=RigTimes)
     copy: plugins.Copy | None = field(default_factory=plugins.current)  # each thread must use it
+    errands: Errands = field(default_factory=Errands)  # for the thread that has called the run
     started: Callable[[float], None] = lambda slowdown: None  # a cell's first round is to come
     out_of_reach: set[str] = field(default_factory=set)  # writers that can be no helpers of its own
 
