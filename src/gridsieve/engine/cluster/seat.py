@@ -96,6 +96,7 @@ class Seat:
         self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
         self._joining: Joining | None = None
         self._running: Job[None] | None = None
+        self._duties: tuple[object, dict[int, Duty]] = None, {}
         self._fetches: list[Job[None]] = []
 
     @property
@@ -239,7 +240,11 @@ class Seat:
         self.loop.close()
 
     def duties(self) -> dict[int, Duty]:
-        return self._on_loop(self.member.duties)
+        """They change only with the ledger, and a call on the loop costs two threads a wake."""
+        as_of, duties = self._duties
+        if as_of != (now := (self.writer, len(self._ledger))):
+            self._duties = now, (duties := self._on_loop(self.member.duties))
+        return duties
 
     def helping(self) -> dict[int, tuple[int, str]]:
         """The epoch and owner of each island of which this writer is to run a share."""
@@ -292,7 +297,8 @@ class Seat:
             job.result()
 
     def is_to_conclude(self) -> bool:
-        return self.writer in self.ledger.writers and self._on_loop(self.member.is_to_conclude)
+        is_due = self.writer in self.ledger.writers and self.ledger.is_over()
+        return is_due and self._on_loop(self.member.is_to_conclude)
 
     def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         return self.loop.run(self.member.conclude(payload, as_of))
