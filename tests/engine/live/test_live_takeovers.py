@@ -177,3 +177,43 @@ def test_time_waits_for_a_log_that_lags(start, write, patched, tmp_path):
     (tmp_path / "hung").unlink()
     run.ends(0)
     assert ahead * 0.02 < 3 and len(run.rows("rounds")) == 4 * 300
+
+
+def test_ctrl_c_on_all_hosts_at_once_gives_a_verdict(part, write):
+    write("open_ended = true\n" + scenario(ENDLESS, islands=3))
+    hosts = [part(index, 3) for index in range(3)]
+    for island, command in enumerate(hosts):
+        command.logs(20, island)
+    for command in reversed(hosts):
+        command.signal_all(signal.SIGINT)
+    for command in hosts:
+        command.ends(0)
+    assert not hosts[0].faults("restart")
+
+
+DIES = """
+import os, signal
+from gridsieve.engine.live import concluding, startup
+def or_die(function):
+    return lambda *given: os.killpg(0, signal.SIGKILL) if {} else function(*given)
+{step} = or_die({step})
+"""
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        DIES.format("given[0]._first", step="startup.Startup.set_clock"),
+        DIES.format(True, step="concluding.conclude"),
+    ],
+    ids=["as it takes over", "as it gives the verdict"],
+)
+def test_the_host_that_steps_in_may_die_too(part, write, shell, patched, code):
+    write(attacked(3))
+    first = part(0, 3, *STORE, *WAIT, env=patched(code))
+    second, third = (part(index, 3, *STORE, *WAIT) for index in (1, 2))
+    third.logs(100, island=2)
+    third.signal_all(signal.SIGTERM)
+    first.ends(-signal.SIGKILL)
+    second.ends(0)
+    require_whole(second, shell, 3)
