@@ -5,6 +5,7 @@ An island's outcome is in the last segment of its last span, so no row passes th
 
 import zlib
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Self
@@ -20,6 +21,7 @@ from gridsieve.judge.fleet import Fleet, merge
 from gridsieve.judge.verdict import Verdict
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged
 from gridsieve.records.history import with_its_end
 from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.payload import Payload
@@ -91,7 +93,9 @@ def logged_outcomes(ledger: Ledger, segments: Segments) -> dict[int, Outcome]:
 
     @cache
     def outcomes(writer: str, number: int) -> dict[int, bytes]:
-        return Payload.decode(segments(writer, number).payload).outcomes
+        with suppress(Damaged):  # its islands are then judged from what is left
+            return Payload.decode(segments(writer, number).payload).outcomes
+        return {}
 
     found = {}
     for number, island in enumerate(ledger.islands):

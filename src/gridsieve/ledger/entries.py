@@ -106,7 +106,10 @@ class End(_Entry, frozen=True):
 
 
 class Fence(_Entry, frozen=True):
-    """The writer's log has its tombstone at ``end``. One that leaves enters this itself."""
+    """The writer's log has its tombstone at ``end``. One that leaves enters this itself.
+
+    So does one whose log has lost its keepers. It needs no tombstone, as it publishes no more.
+    """
 
     writer: WriterId
     end: Count

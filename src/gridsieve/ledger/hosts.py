@@ -32,7 +32,7 @@ from gridsieve.ledger.registers import (
     vote,
 )
 from gridsieve.ledger.state import KEEPERS, VOTERS, Ledger
-from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store, Voter
+from gridsieve.ledger.store import LEDGER, KeepersGone, Name, NoMajority, Store, Voter
 
 _FIRST = Name(LEDGER, 0)
 _BALLOTS = 8  # that one call tries against other proposers
@@ -102,8 +102,10 @@ class HostsStore(Store):
             self._untried[name.series] = name.number + 1
         try:
             chosen = await self._propose(name, own, is_first_try)
-        except NoMajority:  # it may have been chosen long ago, by voters that have gone since
+        except NoMajority as error:  # it may have been chosen by voters that have gone since
             if (found := await self._search(name)) is None:
+                if is_own and _now() < self._current_at + 2 * _HEARSAY_S:
+                    raise KeepersGone(str(error), error.silent) from None
                 raise
             chosen = found
         return await self._note(name, chosen)
@@ -254,8 +256,13 @@ class HostsStore(Store):
         return self._parent[1]
 
     async def _search(self, name: Name, likely: Iterable[str] = ()) -> Value | None:
-        hosts = self._a_few() if name.series == LEDGER else self._everybody()
-        return await self._settle(name, await self._read([*likely, *hosts], name))
+        if name.series == LEDGER:
+            return await self._settle(name, await self._read([*likely, *self._a_few()], name))
+        # New keepers may make a quorum that lacks it, while the slowest has it.
+        replies = await self._read((one.host for one in self._keepers(name.series)), name)
+        return _chosen(replies) or await self._settle(
+            name, await self._read(self._everybody(), name)
+        )
 
     async def _read(
         self, hosts: Iterable[str], name: Name, voters: list[Voter] | None = None

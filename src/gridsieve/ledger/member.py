@@ -37,7 +37,7 @@ from gridsieve.ledger.entries import (
 )
 from gridsieve.ledger.log import BACKLOG_BYTES, Log, Report, Spool, entomb, is_ended
 from gridsieve.ledger.state import Ledger, Span, Writer
-from gridsieve.ledger.store import LEDGER, Damaged, Name, NoMajority, Store, Voter
+from gridsieve.ledger.store import LEDGER, Damaged, KeepersGone, Name, NoMajority, Store, Voter
 from gridsieve.ledger.watch import Pulse, Watch
 
 _LOOKS = 30  # at another writer's log within the wait, unless a tick is longer
@@ -91,7 +91,7 @@ class Member:
         self._watch = Watch(_QUIET_LOOKS * self._look_s)
         self._spooled: dict[Name, bytes] = {}  # by earlier starts on this disk
         self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
-        self._answered_s = 0.0  # the time since joining in which the store has answered
+        self.answered_s = 0.0  # the time since joining in which the store has answered
         self._confirmed_at = -math.inf  # its last segment
         self._has_relieved = self._is_leaving = self._has_company = False
 
@@ -123,6 +123,7 @@ class Member:
         """
         if self.ledger.verdict is not None:
             return self.ledger.verdict
+        self._began_at = _now()
         steps = self.log.sync_next, self._publish, self._follow, self._enter, self._look
         tasks = [asyncio.create_task(self._repeat(step)) for step in steps]
         try:
@@ -259,6 +260,17 @@ class Member:
             self._count_answered_time()
         except OSError as error:
             self.trouble = error
+            silent_s = _now() - max(self._confirmed_at, self._began_at)
+            if isinstance(error, KeepersGone) and silent_s >= self._settings.wait_s:
+                await self._give_up_log()
+            await asyncio.sleep(self._settings.tick_s)
+
+    async def _give_up_log(self) -> None:
+        """Nobody could fence it, so its islands would be lost. This way they go on elsewhere."""
+        fence = Fence(self.id, self.id, self.log.confirmed, self.log.reached)
+        while self._writer.live and self.ledger.verdict is None:
+            with suppress(OSError):
+                await self._append_own(lambda: self._next_report() or fence)
             await asyncio.sleep(self._settings.tick_s)
 
     def _count_answered_time(self) -> None:
@@ -268,7 +280,7 @@ class Member:
         """
         elapsed_s, self._confirmed_at = _now() - self._confirmed_at, _now()
         is_gap = elapsed_s > self._settings.wait_s / 4
-        self._answered_s += self._settings.tick_s if is_gap else elapsed_s
+        self.answered_s += self._settings.tick_s if is_gap else elapsed_s
 
     async def _follow(self) -> None:
         """Read the ledger. A writer with nothing to log still shows that it lives."""
@@ -277,7 +289,8 @@ class Member:
         for island, progress in list(self.log.progress.items()):
             if not self.ledger.is_current(self.id, progress):
                 del self.log.progress[island]
-        if count == self.log.count == self.log.confirmed and not self._is_leaving:
+        is_idle = count == self.log.count == self.log.confirmed and not self._is_leaving
+        if is_idle and _now() >= self._confirmed_at + self._look_s - self._settings.tick_s:
             self.log.cut(b"")
         with suppress(OSError):
             await read(self._store, self.ledger)
@@ -319,7 +332,7 @@ class Member:
         """Or else have been waited for, by this host or by one that has placed islands since."""
         since = self.ledger.entries[self._writer.joined :]
         return (
-            self._answered_s >= self._settings.wait_s
+            self.answered_s >= self._settings.wait_s
             or len({writer.host for writer in self.ledger.live()}) >= self._settings.hosts
             or any(isinstance(entry, Takeover) for entry in since)
         )
@@ -353,7 +366,7 @@ class Member:
             one for one in self.ledger.on_host(self.me.host) if one.joined < self._writer.joined
         ]
         before = ((one.id, one.live) for one in self.ledger.before(self._writer))
-        watched = self._watch.widen(before, self._answered_s)
+        watched = self._watch.widen(before, self.answered_s)
         await _each(map(self._succeed, earlier))
         await self._tidy()
         await _each(self._look_at(self.ledger.writers[id], pulse) for id, pulse in watched.items())

@@ -32,6 +32,10 @@ class NoMajority(ConnectionError):
         self.silent = list(silent)  # those hosts
 
 
+class KeepersGone(NoMajority):
+    """They are those of a log, and the ledger's voters do answer."""
+
+
 class Name(Struct, frozen=True, array_like=True):
     """A place in the ledger, or in a writer's log. No other name can be spelled."""
 

@@ -103,8 +103,8 @@ class Mirror(Store):
     ) -> None:
         """Copy the ledger, and what this folder and those ``beside`` it lack of the islands' spans.
 
-        By default, that is all of them, and also the logs that may still grow. An ``OSError`` of
-        one log is raised once the others have been copied.
+        By default, that is all of them, and also the logs that may still grow. An error is raised
+        once the rest has been copied.
         """
         if (inner := self._inner) is None:
             return
@@ -115,7 +115,7 @@ class Mirror(Store):
         for number in range(len(ledger.islands)) if islands is None else islands:
             for span in ledger.islands[number].spans:
                 wanted[span.writer].update(span.segments)
-        turns = asyncio.Semaphore(_LOGS_AT_ONCE)
+        turns, errors = asyncio.Semaphore(_LOGS_AT_ONCE), list[BaseException]()
 
         async def copy(id: str, numbers: set[int]) -> None:
             async with turns:
@@ -129,11 +129,15 @@ class Mirror(Store):
                     values = await asyncio.gather(*map(inner.fetch, batch), return_exceptions=True)
                     for name, value in zip(batch, values, strict=True):
                         if isinstance(value, BaseException):
-                            raise value
-                        await self._do(self._add, name, value)
+                            errors.append(value)
+                        else:
+                            await self._do(self._add, name, value)
+                    if all(isinstance(value, BaseException) for value in values):
+                        return
 
         copies = (copy(id, numbers) for id, numbers in wanted.items())
-        for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
+        failed = filter(None, await asyncio.gather(*copies, return_exceptions=True))
+        for error in (*failed, *errors):
             raise error
 
     async def pass_on_thinning(self) -> None:

@@ -178,12 +178,9 @@ def _make_folder(
 ) -> None:
     with nullcontext() if seat.alone else seat.dismissing():
         parts.set_others_aside(seat.out, parts.run_in(seat.folder))
-        if verdicts.islands is None:
-            try:
-                seat.fetch(None, seat.silence_s).result()
-            except OSError as error:
-                note(f"not all logs can be fetched: {error}")
-                verdicts.islands = []
+        if verdicts.islands is None and (lost := seat.fetch(None).result()):
+            note(f"not all logs can be fetched: {lost}")
+            verdicts.islands = []
         if verdicts.islands is not None:
             absent.seal(seat.out, scenario, seat.ledger, seat.segment)
             verdicts.sealed = True

@@ -17,6 +17,7 @@ from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.ledger.log import Report
+from gridsieve.ledger.store import Damaged
 from gridsieve.records.mirror import read_ledger
 from gridsieve.system import cgroups, folders
 
@@ -279,3 +280,47 @@ def test_a_part_that_is_in_use_stays_where_it_is(disks, tmp_path):
     with folders.running(part), pytest.raises(InputError, match="still going on"):
         parts.holding(tmp_path / "out", hosts, str).__enter__()
     assert parts.run_in(part) and not list(tmp_path.glob("earlier-*"))
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_store_that_has_lost_an_entry_gets_no_other_in_its_place(shared, tmp_path, number):
+    shared.close(*shared.begin(1))
+    (lost := tmp_path / "store/ledger/0" / str(number)).unlink()
+    with pytest.raises(SimulatorError, match=f"has lost entry {number}"):
+        shared.seat(0, 1, resumes=True, wait_s=BRIEF_S).join()
+    assert not lost.exists()
+
+
+def test_nobody_waits_for_ever_for_a_segment_that_the_store_has_lost(shared, tmp_path):
+    (first,) = shared.begin(1)
+    for rounds in range(3):
+        last = first.cut(b"", [Report(island, 0, rounds, 0, True) for island in first.duties()])
+    assert first.leave(PATIENT_S)
+    shared.close(first)
+    (tmp_path / "store" / first.writer / "0" / str(last - 1)).unlink()
+    (second,) = shared.join(shared.seat(0, 1, resumes=True, wait_s=2.0))
+    fetching = second.fetch([0])
+
+    def read():
+        with suppress(OSError):
+            second.counted_segment(first.writer, last - 1)
+
+    with pytest.raises(Damaged, match="lost a part of a log"):
+        wait_for(read)
+    assert f"does not show {first.writer}/{last - 1}" in fetching.result()
+
+
+def test_a_host_whose_log_has_lost_both_other_keepers_goes_on_as_a_new_writer(disks):
+    names = [f"127.0.0.{1 + index}" for index in range(5)]
+    seats = disks.join(*(disks.seat(index, names=names, wait_s=3.0) for index in range(5)))
+    first, islands = seats[0], wait_for(seats[0].duties)
+    last = first.cut(b"", [Report(island, 0, 7, 0, True) for island in islands])
+    wait_for(lambda: first.confirmed > last)
+    for seat in seats[1:3]:
+        disks.close(seat)
+    with pytest.raises(Superseded):
+        wait_for(first.check)
+    assert all(first.ledger.islands[one].spans[-1].rounds.stop == 7 for one in islands)
+    wait_for(lambda: not any(first.refresh() or first.ledger.is_live(s.writer) for s in seats[1:3]))
+    first.join()
+    wait_for(lambda: first.confirmed)

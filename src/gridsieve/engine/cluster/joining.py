@@ -15,7 +15,8 @@ from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.ledger.entries import Start
 from gridsieve.ledger.member import Member, read
-from gridsieve.ledger.store import NoMajority, Store
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
 from gridsieve.system.channel import WrongSecret
@@ -82,7 +83,7 @@ class Joining:
         return SimulatorError(text)
 
     async def _find(self, member: Member, start: Callable[[Terms], Start]) -> None:
-        await read(self.store, member.ledger)
+        await self._read_all(member.ledger)
         if member.ledger.entries:
             return
         if self.remembered is not None:
@@ -110,6 +111,15 @@ class Joining:
         }
         self._is_in_it = True
         await member.begin(await asyncio.to_thread(start, self.own | more))
+
+    async def _read_all(self, ledger: Ledger) -> None:
+        """If an entry has been deleted, another in its place would begin a second history."""
+        await read(self.store, ledger)
+        count = len(ledger)
+        if self.hosts.store and await self.store.has(Name(LEDGER, count + 1)):
+            await read(self.store, ledger)
+            if len(ledger) == count:
+                raise FileNotFoundError(f"it has lost entry {count} of its ledger")
 
     def _complaint(self, missing: list[int]) -> str:
         names = ", ".join(map(self.hosts.label, missing[:_SHOWN]))

@@ -4,7 +4,6 @@ Those live on the hosts' loop. The calls here block, and any other thread may ma
 """
 
 import asyncio
-import math
 import os
 import time
 from collections import deque
@@ -32,7 +31,7 @@ from gridsieve.ledger.entries import Entry, Order, Segment, Start, Takeover, Ver
 from gridsieve.ledger.log import Report, is_ended, read_segment
 from gridsieve.ledger.member import Duty, Member, Settings, read
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Name
+from gridsieve.ledger.store import Damaged, Name
 from gridsieve.ledger.transport import TIMEOUT_S, Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mark import Mark
@@ -97,7 +96,8 @@ class Seat:
         self._joining: Joining | None = None
         self._running: Job[None] | None = None
         self._duties: tuple[object, dict[int, Duty]] = None, {}
-        self._fetches: list[Job[None]] = []
+        self._fetches: list[Job[str | None]] = []
+        self._missed: dict[Name, float] = {}  # since when
 
     @property
     def has_joined(self) -> bool:
@@ -317,10 +317,14 @@ class Seat:
     def segment(self, writer: str, number: int) -> Segment:
         return self.loop.run(read_segment(self.store, Name(writer, number)))
 
+    def counted_segment(self, writer: str, number: int) -> Segment:
+        """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
+        return self.loop.run(self._read_counted(Name(writer, number)))
+
     def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
         """Without the empty ones, with which a writer only shows that it lives."""
         names = (Name(writer, number) for number in numbers)
-        reads = (self.loop.start(read_segment(self.store, name)) for name in names)
+        reads = (self.loop.start(self._read_counted(name)) for name in names)
         ahead = deque(islice(reads, _READ_AHEAD))
         try:
             while ahead:
@@ -331,20 +335,18 @@ class Seat:
             for job in ahead:
                 job.close()
 
-    def fetch(self, islands: Collection[int] | None, wait_s: float = math.inf) -> Job[None]:
-        """Begin to copy these islands' spans into this host's folder.
+    def fetch(self, islands: Collection[int] | None) -> Job[str | None]:
+        """Begin to copy these islands' spans into this host's folder. It ends with what is lost."""
 
-        The job fails with an ``OSError`` if the store still lacks any of them after ``wait_s``.
-        """
-
-        async def insist() -> None:
-            deadline = time.monotonic() + wait_s
+        async def insist() -> str | None:
+            since = self._patience()
             while True:
                 try:
-                    return await self.store.fetch_spans(self._ledger, islands)
+                    await self.store.fetch_spans(self._ledger, islands)
+                    return None
                 except OSError as error:
-                    if time.monotonic() >= deadline:
-                        raise ConnectionError(self.contacts.explain(error)) from None
+                    if self._patience() > since + 2 * self.silence_s:
+                        return self.contacts.explain(error)
                 await asyncio.sleep(_RETRY_S)
 
         self._fetches = [job for job in self._fetches if not job.is_done()]
@@ -391,6 +393,19 @@ class Seat:
         """Whether this writer joined before any island was placed."""
         own = self._ledger.writers.get(self.contacts.writer)
         return own is not None and not _has_placed(self._ledger.entries[: own.joined])
+
+    def _patience(self) -> float:
+        """A clock that stands still while the store does not answer, for as long as that shows."""
+        return time.monotonic() if self.has_verdict else self.member.answered_s
+
+    async def _read_counted(self, name: Name) -> Segment:
+        try:
+            return await read_segment(self.store, name)
+        except OSError as error:
+            since = self._missed.setdefault(name, self._patience())
+            if self._patience() > since + 2 * self.silence_s:
+                raise Damaged(f"the run has lost a part of a log: {error}") from None
+            raise
 
     async def _read(self) -> None:
         await read(self.store, self._ledger)

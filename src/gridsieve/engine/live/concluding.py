@@ -20,13 +20,15 @@ def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
     """Enter the verdict. Call this again if the store was silent, or another entry came first."""
 
     def judge_here(islands: list[int]) -> dict[int, bytes]:
-        seat.fetch(islands, seat.silence_s).result()
+        seat.fetch(islands).result()
         return judge.outcomes(islands)
 
     ledger = seat.ledger
     as_of = len(ledger)
     with suppress(OSError):
-        seat.conclude(conclusion.conclude(scenario, ledger, seat.segment, judge_here), as_of)
+        seat.conclude(
+            conclusion.conclude(scenario, ledger, seat.counted_segment, judge_here), as_of
+        )
 
 
 def tell(scenario: Scenario, seat: Seat, verdicts: Verdicts, note: Callable[[str], None]) -> None:
