@@ -39,8 +39,28 @@ SIGKILL counts as the machine's even for a user's plant, which may have used up 
 
 `srun` and `--timeout` signal all hosts. Had the others left at once, as one does that is signalled alone, host 0 would have lost the majority that its stop needs. So they wait 1.5 s for a stop, and stay if one comes.
 
+## Measured
+
+All of this was on 4 cores of a machine that other work kept busy.
+
+**Ten resumes.** 160 controllers ran 40,000 rounds, and each of the ten islands was attacked once. The whole process group got SIGTERM and SIGKILL in turn, every 35 s or so. The verdict was `held`, and matched `verify`'s.
+
+| | range | over the ten |
+|---|---|---|
+| From the command to `started` | 2.7 to 3.3 s | No trend. The first start took 3.3 s. |
+| From SIGTERM to the exit | 0.7 to 0.9 s | No round was skipped. |
+| The gap after SIGKILL | 5 to 23 rounds | |
+| The launcher's memory | 112 to 117 MiB | No trend. |
+| The judge's memory | 111 to 127 MiB | It grew at nearly every resume. I did not find out why, nor whether it levels off. |
+
+**A short run takes as long as before.** With 12 controllers and 20 rounds, two runs each took 3.4 and 3.5 s, against 3.5 and 3.5 s for the old protocol uncompiled. On two hosts it was 5.2 and 5.4 s, against 5.4 and 5.5 s.
+
+**The launcher costs more.** Beside 12 controllers, the old one took 0.03 of a core, and the first new one 0.113. It asked the event loop for its duties 70 times a second, and each call wakes two threads. Asking only when the ledger has grown, and looking 20 times a second instead of 50, left 0.075. I did not time the two changes apart.
+
 ## What went wrong
 
 - After a failure on another host, a cell could see the stop in the ledger before its clock had been given the new end. It then waited for a last round that was 50,000 rounds away. The first test of a policy that raises found that.
 - I kept the old rule that a host which leaves first finishes any round that a plant has begun. It was needless: such a row is void now, and the round is run again.
+- Cells checked the host's seat for errors themselves. That check also restarts dead ssh parts, so two threads could have started the same one. Only the launcher's thread makes it now.
+- With `--spread`, a host that left and came back stayed a spare for good, since a late host only relieved the overloaded. It now joins a crew that is short.
 - A cell that takes over needs room for its islands' whole past, as its judge reads that. My first check of the disk counted only the rounds to come.

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import sys
 import time
-import tomllib
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -17,28 +16,13 @@ import pyarrow.parquet as pq
 import pytest
 from processes import alive, is_judge
 
-from gridsieve.engine.live import operator
 from gridsieve.engine.live.part import Part
-from gridsieve.errors import InputError
 from gridsieve.records import log
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
 LONG_OUTAGE = pytest.mark.serial  # to go, with its last use
-MOST_AWAY_ROUNDS = 100  # 2 s of the grid's time
-LAST_SAMPLE_SERVES = 12  # rounds, at most, until a controller counts as without its plant
-# For sitecustomize.py: no host answers another while the file "cut" exists.
-CUT_OFF = """
-import os
-from gridsieve.engine.cluster.client import Client
-async def ask(*given, ask=Client.ask, **named):
-    if os.path.exists("cut"):
-        given[0].close()
-        raise TimeoutError("timed out")
-    return await ask(*given, **named)
-Client.ask = ask
-"""
 
 
 def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4) -> str:
@@ -71,12 +55,6 @@ def wait_for(condition, seconds: float = 60.0):
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.02)
     return result
-
-
-def stop_alone(out: Path) -> None:
-    """On the last host that runs. It cannot know that the others are dead, and not cut off."""
-    with pytest.raises(InputError, match="no other has answered"):
-        operator.stop(out)
 
 
 def during(clock: "Command", rounds: int, begin, end) -> set[int]:
@@ -169,51 +147,12 @@ class Command:
         """Those in which it may keep its records."""
         return [self.out, *self.out.glob("host-*")]
 
-    def ends_contested(self) -> None:
-        """With 3, for the one reason that the missing hosts may have given a verdict too."""
-        self.ends(3)
-        (reason,) = self.reasons
-        assert "another host may have given a verdict" in reason
-        assert (self.out / "manifest.sha256").exists()
-
     def settled(self) -> "Command":
         """Gather once this has ended, as a user does who knows the missing hosts to be lost."""
         self.ends(0, 1, 3)
         gathering = Command(self.out.parent, self.out.name, verb=["gather"])
         gathering.ends(0, 1, 3)
         return gathering
-
-    def ends_soundly(self) -> None:
-        """With 3 if a host was lost so early that an island is untested, and else with 0.
-
-        When it was lost is up to the scheduler, so that is read from the plant's rows.
-        """
-        self.ends(0, 3)
-        last: dict[str, int] = {}
-        for row in self.rows("plant"):
-            island = row["node"].partition("/")[0]
-            last[island] = max(last.get(island, 0), row["round"])
-        due = {
-            3 * any(self._is_untested(island, round + late) for island, round in last.items())
-            for late in (0, LAST_SAMPLE_SERVES)
-        }
-        assert self.process.returncode in due, self.text
-        reasons = self.summary["inconclusive"]
-        assert bool(reasons) == bool(self.process.returncode), self.text
-        causes = "was away for", "was not simulated", "the node away"
-        assert all(any(words in one for words in causes) for one in reasons), reasons
-
-    def _is_untested(self, island: str, lost: int) -> bool:
-        """By "A host that stays away" in docs/verify.md, if all events are lasting hijacks."""
-        rounds = self.manifest["rounds_run"]
-        isolated = {subject for _, subject in self.isolations()}
-        return rounds - lost > MOST_AWAY_ROUNDS or any(
-            node.startswith(f"{island}/")
-            and event["at"] < rounds
-            and lost < min(event["at"] + (1 if node in isolated else 50), rounds)
-            for event in tomllib.loads((self.out / "scenario.toml").read_text())["event"]
-            for node in event["nodes"]
-        )
 
     def family(self) -> list[psutil.Process]:
         return psutil.Process(self.process.pid).children(recursive=True)

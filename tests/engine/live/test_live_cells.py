@@ -199,14 +199,13 @@ def test_a_lagging_host_that_restarts_after_a_stop_runs_until_its_event_has_begu
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each stops the whole cell")
 def test_the_stalls_of_a_cells_hosts_do_not_add_up(part, write):
-    write(scenario(ENDLESS, islands=2))
+    write(scenario(ENDLESS, controllers=8))
     hosts = [part(index, 2, "--spread") for index in range(2)]
     hosts[0].logs(21)
-    plants = [host.others()[0] for host in hosts]
-    for plant in plants:
-        plant.suspend()
+    for process in [host.others()[0] for host in hosts]:  # the plant, and the helper's monitor
+        process.suspend()
         time.sleep(1)
-        plant.resume()
+        process.resume()
     operator.stop(hosts[0].out)
     hosts[0].ends(0)
     if hosts[0].summary["late_ms"]["max"] > 1500:
