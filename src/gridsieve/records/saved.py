@@ -22,6 +22,7 @@ class IslandState:
         self.snapshot: bytes | None = None
         self.snapshot_round = NEVER
         self.prolonged: dict[int, Prolonged] = {}  # by event, until each is over
+        self.is_spread = False
         self.away: dict[str, int] = {}  # as in ``Saved``
         self._island, self._row_bytes = island, raw.plant_size(island)
         self._first = 0  # the round in which its epoch has begun
@@ -37,7 +38,7 @@ class IslandState:
         for place, pages in saved.pages.items():
             self._write(place, pages)
         self._early |= saved.early
-        self.away = dict(saved.away)
+        self.is_spread, self.away = saved.is_spread, dict(saved.away)
         self.prolonged = {one.event: one for one in saved.prolonged}
         self._ahead.clear()
         for seen in saved.ahead:
@@ -64,6 +65,7 @@ class IslandState:
         ``delivered`` has, by node, how far the records of its helper go.
         """
         changes = Saved(self.number)
+        self.is_spread = bool(delivered)
         if rounds > self._first:
             ends = ((node, delivered.get(node, rounds)) for node in self._island.nodes)
             self.away = {node: end for node, end in ends if end < rounds}
@@ -95,10 +97,11 @@ class IslandState:
         self._ahead.clear()
 
     def has_missed(self, event: Event, begin: int) -> bool:
-        """Whether all who carry it out have run no round that counts since its beginning."""
+        """Whether all that it was to hit have run no round that counts since its beginning."""
         all_since = self.away.get(self._island.name, self._first)
-        actors = event.actors_on(self._island)
-        return all(min(self.away.get(actor, all_since), all_since) <= begin for actor in actors)
+        if all_since <= begin or event.kind.moves_grid:
+            return all_since <= begin
+        return all(self.away.get(node, all_since) <= begin for node in event.named)
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
@@ -126,7 +129,7 @@ class IslandState:
     def _with_the_rest(self, saved: Saved) -> Saved:
         """What each segment repeats."""
         saved.snapshot_round, saved.prolonged = self.snapshot_round, [*self.prolonged.values()]
-        saved.away = dict(self.away)
+        saved.is_spread, saved.away = self.is_spread, dict(self.away)
         ahead = (seen for own in self._ahead.values() for seen in own)
         saved.ahead = [seen for seen in ahead if isinstance(seen, Stored)]
         return saved

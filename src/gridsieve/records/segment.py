@@ -105,6 +105,7 @@ class Saved(Struct, omit_defaults=True):
     snapshot: bytes | None = None  # of the user's own plant
     snapshot_round: int = NEVER  # of the newest, unless the plant has stopped giving them
     ahead: list[Stored] = []  # all writes of later rounds, whose rows may come to count
+    is_spread: bool = False  # so no one disk has all its stores
     away: dict[str, int] = {}  # by node, or by the island for all: its first round without rows
     prolonged: list[Prolonged] = []  # all events that are still running late
     rows: list[Rows] = []  # the plant's, in a checkpoint. Else the segment's own rows will do.

@@ -39,13 +39,14 @@ def plant_row(round):
 class Epoch:
     """One real store that is written at random, and a plant whose rows tell their round."""
 
-    def __init__(self, folder, duty=None, before=None):
+    def __init__(self, folder, duty=None, before=None, hosts=1):
         self.duty = duty = duty or Duty(0, None, False, [], [], False)
         self.restored = restore(folder, MODEL, {0: duty}, before and before.payloads)
         self.state = self.restored.states[0]
         self.round = first = self.restored.first
         start = Start(engine="live", first_round=first, epochs={0: duty.epoch})
-        self.recorder = Recorder(part_of(MODEL, folder), self.restored.states, first, start)
+        start.hosts = (part := part_of(MODEL, folder, hosts)).hosts()
+        self.recorder = Recorder(part, self.restored.states, first, start)
         self.drive, self.draw = drive_in(folder), random.Random(duty.epoch)
         self.writer = ThreadWriter(
             outfit.kits(MODEL, bytes(32))[1], self.drive, DiskThread(), CallTimer()
@@ -134,11 +135,17 @@ def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path
     assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
 
 
-def test_a_helpers_store_keeps_up_with_the_rows_that_its_owners_disk_makes_count(tmp_path):
-    old = Epoch(tmp_path / "helper").run(2, writes=1.0)
+def test_a_store_from_the_log_keeps_up_with_the_rows_that_a_newer_store_makes_count(tmp_path):
+    old = Epoch(tmp_path / "lost").run(2, writes=1.0)
     (own := Drive.real(tmp_path, ISLAND.nodes[0], tmp_path / "0", "run").mount()).write(46, 1.0, [])
     own.sync()
     assert old.taken_over(tmp_path, own_disk=True).images == {47: old.images[47]}
+
+
+def test_no_disk_counts_for_an_island_that_was_spread(tmp_path):
+    """Its helpers' stores would be behind, and lack isolations that the owner's have from them."""
+    old = Epoch(tmp_path, hosts=2).run(4, writes=1.0)
+    assert old.taken_over(tmp_path, segment=2, own_disk=True).images == {43: old.images[43]}
 
 
 def test_a_store_that_its_own_disk_has_lost_comes_from_the_log(tmp_path):

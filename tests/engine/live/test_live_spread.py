@@ -83,7 +83,9 @@ def test_a_lost_helpers_controllers_are_down_until_a_new_crew_has_their_stores(
 def test_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
     brief = {"at": 150, "until": 165}
     pause = {"do": "pause", "nodes": ["isle-0/4"]}
-    events = hijack(0, "isle-0/1") | brief, pause | brief
+    cut = {"do": "cut", "nodes": ["isle-0/4"]}
+    sensor = {"do": "sensor", "nodes": ["isle-0/1"], "sensor": "voltage", "fault": "stuck"}
+    events = (one | brief for one in (hijack(0, "isle-0/1"), pause, cut, sensor))
     write("open_ended = true\n" + scenario(ENDLESS, *events, controllers=6))
     first, second, _ = (part(at, 3, "--spread") for at in range(3))
     first.logs(20)

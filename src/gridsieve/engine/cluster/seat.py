@@ -42,7 +42,9 @@ from gridsieve.system import cgroups
 from gridsieve.system.version import build
 
 CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs/performance.md
-CREW = 8  # hosts over which --spread deals an island, if the numbers work out
+# Hosts over which --spread deals an island, if the numbers work out. A host runs a monitor for
+# each owner in its crew, so crews are smaller if all hosts own islands: see journal/helpers.md.
+CREW, CREW_OF_OWNERS = 8, 4
 _REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
 _THINNING_S = 2.0
 _READ_AHEAD = 8  # segments
@@ -74,7 +76,8 @@ class Seat:
         self.address = "127.0.0.1" if self.alone else hosts.addresses()[self.index]
         self.first_port = 0 if self.alone else hosts.port + 1
         self.wait_s, self.silence_s = hosts.wait_s or START_S, hosts.wait_s or SILENCE_S
-        self.spread = CREW if hosts.spread else 1
+        crew = CREW if len(scenario.islands) < len(hosts.names) else CREW_OF_OWNERS
+        self.spread = crew if hosts.spread else 1
         self.tend: Callable[[], None] = lambda: None  # ``check`` calls it
         self.loop = Loop()
         self.makes_folder = not hosts.is_guest  # another host does only once it has stood by

@@ -40,8 +40,9 @@ def restore(
     states = {number: IslandState(number, scenario.islands[number]) for number in duties}
     _read(states, bases, payloads)
     first = since = max((base.rounds.stop for base in bases.values()), default=0)
-    for number in (number for number, duty in duties.items() if duty.own_disk):
-        first = max([first, *_keep_newer(folder, scenario, states[number])])
+    for number, duty in duties.items():
+        if duty.own_disk and not states[number].is_spread:
+            first = max([first, *_keep_newer(folder, scenario, states[number])])
     for state in states.values():
         state.go_on_from(first, since)
     put_back(folder, scenario, states.values())
