@@ -178,6 +178,18 @@ def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_p
     assert "never isolated" not in found.text
 
 
+@pytest.mark.parametrize(("down_from", "is_intact"), [(55, True), (70, False)])
+def test_a_helper_that_fails_takes_the_records_that_it_had_not_logged(
+    attacked, tmp_path, down_from, is_intact
+):
+    folder = copy(attacked, tmp_path)
+    SPOILERS["store emptied"](folder)
+    SPOILERS["row removed"](folder)
+    restart = {"round": down_from, "until": 300, "node": "isle/b", "kind": "restart"}
+    edit_table(folder / "faults.parquet", lambda _: [restart | {"detail": "disk=keep"}])
+    assert resealed(folder).intact == is_intact
+
+
 def test_the_command_exits_1_on_altered_evidence(attacked, shell):
     folder = copy(attacked, shell.folder)
     assert json.loads(shell("explain", folder, LIAR, "--json").stdout)["intact"]
