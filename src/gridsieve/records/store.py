@@ -46,7 +46,6 @@ _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no
 _SPARE: Final = 256  # pages kept ready for a write, by moving retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
 _COUNTER_BITS: Final = 32  # of a sequence number
-_DATE_BITS: Final = 24  # of those, to order the writes of one round
 
 
 class StoredPage(NamedTuple):
@@ -125,15 +124,6 @@ def labels(image: bytes) -> set[int]:
 def count(sequence: int) -> int:
     """Of the writes to a store, up to that one."""
     return sequence % (1 << _COUNTER_BITS)
-
-
-def date(round: int, sequence: int) -> int:
-    """A write's place in time, as a number that a double holds. A wiped store counts anew."""
-    return (round + 1) << _DATE_BITS | sequence % (1 << _DATE_BITS)
-
-
-def round_of(date: int) -> int:
-    return (date >> _DATE_BITS) - 1
 
 
 def trim(image: bytes) -> bytes:
