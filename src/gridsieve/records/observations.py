@@ -261,10 +261,10 @@ class Mishap(Seen, frozen=True):
     node: str | None = None
     peer: int | None = None  # a host
     planned: bool = False  # it is an event of the scenario, and its kind is the event's ``do``
-    ordinal: int = 0  # how many planned ones before it are the same in all of the above
+    ordinal: int = 0  # only logs of format 4 have it
 
 
-Retold = Isolated | Marked | Mishap  # news that is logged, since host 0 may miss it
+Retold = Isolated | Marked | Mishap  # news, which no verdict rests on
 
 
 # The launcher acts on these, and does not log them as they are.

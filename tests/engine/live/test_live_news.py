@@ -62,6 +62,14 @@ def test_a_takeover_is_told_and_each_planned_fault_once_by_the_host_that_ran_it(
     first.progress.note.assert_any_call("round 120: host 2 (h2) takes over isle-1")
 
 
+def test_an_epoch_is_told_only_after_the_one_before_whichever_log_is_read_first(hosts):
+    first, second, _ = hosts
+    second.log(1, 130, isolation(90))
+    take_over(first, second, 130)
+    cut = Mishap(120, 1, "cut", "isle-1/3", planned=True)
+    assert first.told(Mishap | Isolated) == [cut, isolation(90), Mishap(130, 0, "restart")]
+
+
 def test_a_guest_tells_no_fault_from_before_it_took_the_island(hosts):
     first, second, third = hosts
     second.log(1, 130)
