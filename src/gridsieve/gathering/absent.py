@@ -14,12 +14,13 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.errors import SimulatorError
-from gridsieve.gathering import conclusion, copies, shared, sources
+from gridsieve.gathering import conclusion, copies, history, shared, sources
 from gridsieve.gathering import draft as drafts
 from gridsieve.gathering.conclusion import Conclusion, Outcome, Segments
 from gridsieve.gathering.course import Course, thinned_rows
 from gridsieve.gathering.follower import Follower
 from gridsieve.gathering.island import IslandResult, record
+from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.sources import Sources
 from gridsieve.judge.verdict import Verdict
 from gridsieve.ledger.state import Ledger
@@ -28,6 +29,7 @@ from gridsieve.legacy.hostlogs.segment import with_rounds
 from gridsieve.records import log
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import KeySpan, joined, lacking
 from gridsieve.runfolder import manifest, names, series
@@ -47,6 +49,10 @@ _LACKING = (
 )
 
 
+Wanted = dict[int, list[KeySpan]]  # by island, the segments that its outcome rests on
+Tables = Callable[[Wanted, Path], None]  # puts those islands' long tables and tapes into a folder
+
+
 class _Given(msgspec.Struct):
     verdict: Verdict
     files: dict[str, bytes]  # of the scenario, as it was before round 0
@@ -55,9 +61,14 @@ class _Given(msgspec.Struct):
 
 
 def seal(
-    folder: Path, planned: Scenario, ledger: Ledger, segments: Segments, parts: Sequence[Path] = ()
+    folder: Path,
+    planned: Scenario,
+    ledger: Ledger,
+    segments: Segments,
+    parts: Sequence[Path] = (),
+    tables: Tables | None = None,
 ) -> RunInfo:
-    """Finish the folder of a run that has its verdict, with every island absent.
+    """Finish the folder of a run that has its verdict. Without ``tables``, all islands are absent.
 
     A host that was alone has left the stores and the short rows in its log, here or in a part.
     """
@@ -72,7 +83,7 @@ def seal(
             raise SimulatorError(f"{folder}: the logs here lack a part of the run")
         for number, records in record(course, bare, entries, [], None)[1].items():
             outcomes[number].records = records
-    return _seal(folder, planned, ledger, concluded, outcomes)
+    return _seal(folder, planned, ledger, concluded, outcomes, tables)
 
 
 def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
@@ -95,11 +106,13 @@ def _seal(
     ledger: Ledger,
     concluded: Conclusion,
     outcomes: Mapping[int, Outcome],
+    tables: Tables | None = None,
 ) -> RunInfo:
     own = [outcomes[number] for number in range(len(planned.islands))]
-    spans = [one.run.segments for one in own]
-    info = replace(concluded.info, complete=False, segments=joined(s for o in spans for s in o))
-    info.absent = [island.name for island in planned.islands]
+    spans, info = [one.run.segments for one in own], replace(concluded.info)
+    if tables is None:
+        info.complete, info.segments = False, joined(span for one in spans for span in one)
+        info.absent = [island.name for island in planned.islands]
     scenario = conclusion.as_run(planned, ledger, info)
     files = {"scenario.toml": scenarios.dumps(planned).encode()}
     files |= scenarios.attachments(planned)
@@ -107,14 +120,17 @@ def _seal(
     results = list(map(_as_thinned, scenarios.split(planned), own))
     drafts.resume(folder, {}, sync=True)
     with drafts.begun(folder) as draft:
+        if tables is not None:
+            tables(dict(enumerate(spans)), draft)
+        else:
+            series.write_empty(draft, scenario.islands)
+            given = _Given(concluded.verdict, files, spans)
+            folders.make(folder / FOLDER)
+            folders.replace(folder / _FILE, zlib.compress(msgspec.msgpack.encode(given)))
         for one in records.values():
             copies.write(draft, one.stores)
         shared.write_scenario(draft, files)
         shared.write(draft, planned, scenario, info, results, records)
-        series.write_empty(draft, scenario.islands)
-        given = _Given(concluded.verdict, files, spans)
-        folders.make(folder / FOLDER)
-        folders.replace(folder / _FILE, zlib.compress(msgspec.msgpack.encode(given)))
         manifest.write(draft, sync=True)
         drafts.move_in(draft, sync=True)
     return info
@@ -126,6 +142,17 @@ def _as_thinned(part: Scenario, outcome: Outcome) -> IslandResult:
     faults = [fault for fault in result.measured.faults if fault.kind != THINNED]
     faults += thinned_rows(part, outcome.run.thinned)
     return replace(result, measured=result.measured._replace(faults=faults))
+
+
+def make_tables(
+    folder: Path, planned: Scenario, wanted: Wanted, out: Path, workers: int | None
+) -> None:
+    """From the logs and the ledger in one host's folder. Stores come with them."""
+    entries = log.index([folder])
+    found = history.read(Outlines.of_all(entries), read_ledger(folder), planned)
+    if any(lacking(spans, found.tracks[number].segments) for number, spans in wanted.items()):
+        raise FileNotFoundError(f"{folder}: the logs here lack a part of the run")
+    record(Course(found), list(wanted), entries, [], workers, out)
 
 
 def fill(
@@ -142,11 +169,10 @@ def fill(
     folder, held = found.folders[0], entries.spans()
     given = _read(folder)
     planned = shared.planned(given.files)
-    history = (
+    course = Course(
         found.history(planned) if given.segments else old_runs.as_sealed(given.closing, planned)
     )
-    needed = given.segments or [track.segments for track in history.tracks]
-    course = Course(history)
+    needed = given.segments or [track.segments for track in course.tracks]
     course.info.rounds_run = info.rounds_run  # by which the tables are cut into files
     wanted = _wanted(folder, planned, info.absent if islands is None else islands) & {*info.absent}
     numbers = {one.name: at for at, one in enumerate(planned.islands) if one.name in wanted}

@@ -33,6 +33,7 @@ RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
 INJECTED = "injected.hex"  # of an older release
 SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
+OWN_TABLES = "tables"  # that a host makes for the run folder, until that has them
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
@@ -44,6 +45,8 @@ _KEPT = (
     OUTPUTS,
     TABLED,
     GIVEN,
+    f"{OWN_TABLES}/*/*",
+    f"{OWN_TABLES}/state/*/*/store",
     "ledger",
     f"{SPOOL}/*.segment",
     f"{REGISTERS}*",

@@ -23,7 +23,7 @@ from gridsieve.records import log
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import names
-from gridsieve.runner import resuming
+from gridsieve.runner import resuming, tables
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
@@ -75,6 +75,7 @@ def run(
             config.code = archive.pack(copy, public=False) if (copy := current()) else None
             remotes = exits.enter_context(closing(Remotes(config, hosts.addresses(), note)))
             seat.tend = partial(_tend, seat, remotes)
+        exits.enter_context(tables.serving(seat, scenario, verdicts.workers))
         exits.enter_context(closing(seat))
         try:
             launcher.run(scenario, seat, slowdown=slowdown, progress=progress, verdicts=verdicts)
@@ -178,7 +179,7 @@ def _make_folder(
 ) -> None:
     with nullcontext() if seat.alone else seat.dismissing():
         parts.set_others_aside(seat.out, parts.run_in(seat.folder))
-        if verdicts.islands is None and (lost := seat.fetch(None).result()):
+        if verdicts.islands is None and (lost := _bring_rows(scenario, seat, verdicts)):
             note(f"not all logs can be fetched: {lost}")
             verdicts.islands = []
         if verdicts.islands is not None:
@@ -188,3 +189,20 @@ def _make_folder(
         (seat.folder / FOLDER / names.SECRET).unlink(missing_ok=True)
         if not verdicts.sealed:
             gather(seat.out, [seat.folder], scenario=scenario, workers=verdicts.workers)
+
+
+def _bring_rows(scenario: Scenario, seat: Seat, verdicts: Verdicts) -> str | None:
+    """As tables from their owners. Or as logs, if those are to stay, or to make room as they go.
+
+    Returns what is lost.
+    """
+    assert verdicts.conclusion is not None
+    info = verdicts.conclusion.info
+    if seat.alone or not info.complete or concluding.room(seat.out, scenario, info) < 0:
+        return seat.fetch(None).result()
+    bring = partial(tables.bring, seat, scenario, verdicts.workers)
+    try:
+        absent.seal(seat.out, scenario, seat.ledger, seat.segment, tables=bring)
+    except FileNotFoundError as error:
+        return str(error)
+    return None

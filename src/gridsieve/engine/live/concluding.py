@@ -43,13 +43,18 @@ def fit_to_disk(
     out: Path, scenario: Scenario, info: RunInfo, verdicts: Verdicts, note: Callable[[str], None]
 ) -> None:
     """If all long tables are wanted and would not fit, ask for none."""
+    logged = sum(path.stat().st_size for path in log.files(out))
+    if verdicts.islands is None and len(info.hosts) > 1 and room(out, scenario, info) + logged < 0:
+        note("this disk has no room for all hosts' logs and their tables")
+        verdicts.islands = []
+
+
+def room(out: Path, scenario: Scenario, info: RunInfo) -> float:
+    """The bytes that stay free at the peak, if the logs that are here give up no rows."""
     controllers = sum(island.size for island in scenario.islands)
     by_host = [host.nodes for host in info.hosts]
     needed = sizes.peak_bytes(scenario, controllers, info.rounds_run, by_host)
     needed *= 1 if info.complete else 2  # the logs then stay beside the tables
     needed += controllers * sizes.STORE_BYTES
-    needed -= sum(path.stat().st_size for path in log.files(out))
     disk = next(one for one in (out, *out.absolute().parents) if one.exists())
-    if verdicts.islands is None and len(info.hosts) > 1 and needed > limits.free_bytes(disk):
-        note("this disk has no room for all hosts' logs and their tables")
-        verdicts.islands = []
+    return limits.free_bytes(disk) - needed
