@@ -1,12 +1,13 @@
 /* The cache lines to fetch after each sleep. An address that has gone stale does no harm. */
 
 enum { LINE = 64, PAGE = 64 * LINE, MOST_PAGES = 160, LARGEST = 7 * LINE };
+enum { RINGS = 4 }; /* a round adds to the rows, the receipts and the tape, and may add notes */
 enum { STACK_ABOVE = 11, STACK_BELOW = 25 }; /* lines: of the loop, and of a round's calls */
 
 typedef struct { uintptr_t start; uint64_t lines; } Page;
 
 static struct {
-    const char *ring_ends[2]; /* after the last appends: of a row, and of the tape */
+    const char *ring_ends[RINGS]; /* after the last few appends, the newest first */
     int count;
     Page pages[MOST_PAGES];
 } expected;
@@ -18,8 +19,7 @@ static inline __attribute__((always_inline)) void fetch_row(const void *start, i
 static inline void fetch_lines(void) {
     fetch_row(__builtin_frame_address(0), -STACK_BELOW, STACK_ABOVE);
     fetch_row(expected.pages, 1, expected.count * sizeof(Page) / LINE + 1);
-    fetch_row(expected.ring_ends[0], 0, 2);
-    fetch_row(expected.ring_ends[1], 0, 1);
+    for (int ring = 0; ring < RINGS; ring++) fetch_row(expected.ring_ends[ring], 0, 2);
     for (const Page *page = expected.pages; page < expected.pages + expected.count; page++)
         for (uint64_t lines = page->lines; lines; lines &= lines - 1)
             __builtin_prefetch((char *)page->start + LINE * __builtin_ctzll(lines));

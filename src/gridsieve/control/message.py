@@ -10,7 +10,7 @@ from sys import getrefcount
 from typing import Any, Final, final
 
 from librt.vecs import extend, vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.params import NEVER
 
@@ -33,7 +33,6 @@ _references: Final = getrefcount
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Message:
     """Filled anew in each round. A plug-in's own fields are ``message["name"]``."""
 

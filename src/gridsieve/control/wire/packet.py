@@ -9,7 +9,7 @@ from typing import Final, final
 
 from librt.strings import read_f64_le
 from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.message import (
     AGE,
@@ -59,7 +59,6 @@ _OUT_OF_BOUNDS: Final = "a value is not a number, or out of all bounds"
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Packet:
     def __init__(self, message: Message) -> None:
         self.message = message

@@ -11,6 +11,7 @@ from types import FunctionType
 from typing import Final, final
 
 from gridsieve._native import memory, siphash, udp
+from gridsieve.control.message import Message
 from gridsieve.control.modes import STEER
 from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.params import NEVER
@@ -20,6 +21,7 @@ from gridsieve.control.readings.flooding import Origin
 from gridsieve.control.readings.reading import Reading
 from gridsieve.control.readings.supposition import Supposition
 from gridsieve.control.readings.survey import Survey
+from gridsieve.control.sensing.contacts import ContactCheck
 from gridsieve.control.sensing.doubts import Doubts
 from gridsieve.control.site import Feeder, Grid, Slowest
 from gridsieve.control.trust.exchange import Peer
@@ -55,7 +57,7 @@ _ALONE: Final = 1
 _WITH_PARTS: Final = 2
 _USES: Final[dict[type, int]] = {}  # one of those for each class, since a failing test is slow
 _referents: Final = gc.get_referents
-_WITHOUT_PARTS: Final = tuple, Writer, Peer, Survey
+_WITHOUT_PARTS: Final = tuple, Writer, Peer, Survey, ContactCheck
 _STEP: Final = 16  # objects: they take about half as long as a round
 _LONGEST_LIST: Final = 12  # a longer one has an item for each node, not for each link
 
@@ -101,20 +103,21 @@ def _parts(one: object) -> list[object]:
     if isinstance(one, Grid):
         return [part for part in _referents(one) if not isinstance(part, (list, bytes))]
     if isinstance(one, Keyring):
-        return [one.links, one.rotations, one.generations]
+        return [one.links, one.rotations]
     if isinstance(one, Isolation):
         return [one.commits, one.news, one.rekeyed]
     if isinstance(one, Doubts):
-        return [part for part in _referents(one) if isinstance(part, list) and not part]
+        return [part for part in _referents(one) if part == [] or isinstance(part, ContactCheck)]
     if isinstance(one, Neighbor):
-        has_previous = one.previous.round != NEVER  # only a user's policy is shown that
-        return [one.message, one.holds, *([one.previous] if has_previous else [])]
+        return [one.message, one.previous, one.holds]
     if isinstance(one, list):
         return one if len(one) <= _LONGEST_LIST else []
     return _referents(one) if _use(one) == _WITH_PARTS else []
 
 
 def _is_seldom_used(one: object) -> bool:
+    if isinstance(one, Message):  # some serve only a user's policy
+        return one.round == NEVER
     return _use(one) == _SELDOM
 
 
