@@ -30,11 +30,11 @@ def scalars(description: Any) -> Iterator[Scalar]:
     """By each name and alias. An array's elements are ``name[1]``, or ``name[1,1]``, and so on."""
     for one in description.modelVariables:
         kind = _ENUMERATIONS[description.fmiVersion[0]] if one.type == "Enumeration" else one.type
-        shape = one.shape or ()
+        shape, aliases = one.shape or (), getattr(one, "aliases", ())  # from FMPy 0.3.23 on
         for element, at in enumerate(product(*(range(1, length + 1) for length in shape))):
             slot = Slot(kind, one.valueReference, math.prod(shape), element)
             index = f"[{','.join(map(str, at))}]" if at else ""
-            yield from (Scalar(named.name + index, slot, one) for named in (one, *one.aliases))
+            yield from (Scalar(named.name + index, slot, one) for named in (one, *aliases))
 
 
 def read(unit: Any, slots: list[Slot]) -> list[Any]:
