@@ -337,3 +337,15 @@ def test_a_listed_folder_may_have_a_link_to_itself(shell):
 def test_a_listed_file_that_is_missing_is_refused(shell):
     said = shell(*RUN, "--set", 'files=["modle"]', expect=2).stderr
     assert "there is no file or folder 'modle'" in said
+
+
+def test_a_library_that_pip_has_put_into_a_target_folder_is_imported_and_not_copied(shell):
+    (info := shell.folder / "libs" / "gains-1.dist-info").mkdir(parents=True)
+    (info / "RECORD").write_text("gains.py,,\n")
+    (info.parent / "gains.py").write_text("from gridsieve.control.screened import Screened")
+    (shell.folder / "mine.py").write_text(
+        "import sys; sys.path.append('libs')\nimport gains\nclass Mine(gains.Screened): pass"
+    )
+    shell(*RUN, *MINE, "--engine", "virtual")
+    with zipfile.ZipFile(shell.folder / "o" / "code.zip") as kept:
+        assert not [name for name in kept.namelist() if "gains" in name]
