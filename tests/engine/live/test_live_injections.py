@@ -180,3 +180,40 @@ def test_an_injected_opening_splits_the_island_and_each_section_settles(start, w
     shares = last.share.to_numpy().reshape(2, 3)
     assert abs(shares - shares[:, :1]).max() < 0.02 < abs(shares[0, 0] - shares[1, 0])
     assert last.voltage.to_numpy().reshape(2, 3).mean(1) == pytest.approx([1, 1], abs=0.005)
+
+
+# An event is entered only once its island has been judged, and before that has ended.
+LAST_MINUTE = """
+from threading import Event
+from gridsieve.engine.live.injector import Injector
+from gridsieve.engine.live.judging import LocalJudge
+judged, entered = Event(), Event()
+def order(*given, order=Injector._order):
+    judged.wait()
+    order(*given)
+    entered.set()
+def outcomes(*given, outcomes=LocalJudge.outcomes):
+    found = outcomes(*given)
+    judged.set()
+    entered.wait()
+    return found
+Injector._order, LocalJudge.outcomes = order, outcomes
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stays in the ledger")
+def test_an_event_whose_sync_outlasts_the_run_is_not_told_and_in_no_verdict(start, write, patched):
+    write(scenario(200))
+    run = start("out", "--feed", "out/feed.jsonl", env=patched(LAST_MINUTE))
+    run.says("started")
+    try:
+        said = operator.inject(run.out, {"do": "trip", "nodes": [A], "for": 2})
+    except InputError as error:
+        said = error
+    assert "too late for the last round" in str(said)
+    run.ends(0, 3)
+    assert "(injected)" not in run.text and "trip" not in (run.out / "feed.jsonl").read_text()
+    assert not run.rows("events")
+    assert gridsieve.open_run(run.out).verdict.inconclusive == run.summary["inconclusive"]
+    if run.summary["inconclusive"]:
+        pytest.fail("the verdict misses an event that was refused")
