@@ -32,6 +32,10 @@ An event that finds all its nodes down with a helper runs late, [like one in a g
 
 The choice removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
 
+## A frozen owner
+
+A frozen host used to skip to where its mates had got. For an owner that is an outage of the whole island, and 7 s of it left a run inconclusive that holds without `--spread`. It now runs those rounds late, as after a cut. Helpers could instead stand still without their owner, but they cannot tell its freeze from a cut of their datagrams.
+
 ## The owner calls
 
 One request carries all that the helper lacks, and the answer all that the owner lacks. So a lost or repeated call needs no rule. A helper encodes its own frames, and the owner logs them as they are.

@@ -102,7 +102,7 @@ class Host:
         links = {at: PlantLink(at, b"key") for at in routes}
         hosts = [route.host for route in routes.values()]
         send = self._outlet([(host, self.cell.layout.monitors[host]) for host in hosts])
-        far = FarControllers(self.clock, self._monitors_page, plant.phase, [*links.values()], hosts)
+        far = FarControllers(self._monitors_page, plant.phase, [*links.values()], hosts)
         for round in range(self.clock.first, ROUNDS):
             yield from self._wait(round + plant.phase - clock.PLANT_LEAD)
             yield from barrier.rests(round)
@@ -264,10 +264,10 @@ def test_a_way_that_loses_nearly_all_counts_as_cut(cell):
     assert cell.has_ended() and not any(map(cell.skipped, cell.hosts))
 
 
-def test_a_frozen_host_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
+def test_a_frozen_helper_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
     cell.delay = min(cell.delay, 0.2)
     cell.run(20)
-    cell.stalls[cell.hosts[victim := cell.draw.randrange(2)]] = cell.wall + PATIENCE + 50
+    cell.stalls[cell.hosts[victim := 1]] = cell.wall + PATIENCE + 50
     cell.run(3 * ROUNDS)
     gaps = cell.seen(victim)[MonitorGap]
     assert cell.has_ended() and len(rounds_of(gaps)) > 20
@@ -275,16 +275,26 @@ def test_a_frozen_host_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
     assert not any(map(cell.skipped, cell.hosts.keys() - {victim}))
 
 
+def test_a_frozen_owner_runs_those_rounds_late_as_if_it_had_been_cut_off(cell):
+    cell.delay = min(cell.delay, 0.2)
+    cell.run(20)
+    cell.stalls[cell.hosts[0]] = cell.wall + PATIENCE + 50
+    cell.run(4 * ROUNDS)
+    assert cell.has_ended() and cell.early == [] and not any(map(cell.skipped, cell.hosts))
+    for near, far in (0, 1), (1, 0):
+        assert len(rounds_of(one for one in cell.seen(near)[MissedBeats] if one.peer == far)) > 20
+
+
 def test_a_host_that_skips_ahead_of_another_waits_for_that_one():
     cell = next(cell for cell in map(Cell, range(99)) if len(cell.layout.plants) == 3)
     cell.delay = 0.0
     cell.run(20)
-    cell.cuts = {(1, host) for host in cell.hosts}
-    cell.stalls[cell.hosts[0]] = cell.stalls[cell.hosts[2].turns[0]] = cell.wall + PATIENCE + 50
+    cell.cuts = {(0, host) for host in cell.hosts}
+    cell.stalls[cell.hosts[1]] = cell.stalls[cell.hosts[2].turns[0]] = cell.wall + PATIENCE + 50
     cell.run(PATIENCE + 50)
     cell.cuts = set()
     cell.run(4 * ROUNDS)
-    assert cell.has_ended() and cell.skipped(0) and not cell.skipped(2)
+    assert cell.has_ended() and cell.skipped(1) and not cell.skipped(2)
 
 
 @pytest.mark.parametrize("both_ways", [False, True])

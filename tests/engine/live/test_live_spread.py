@@ -122,6 +122,16 @@ def test_a_helper_takes_over_from_a_lost_owner_and_no_round_is_missing(crew):
 
 
 @pytest.mark.serial
+def test_an_owner_that_was_frozen_for_less_than_the_wait_skips_no_round(crew):
+    first, *_ = crew()
+    first.signal_all(signal.SIGSTOP)
+    first.wait(300)  # of which the helpers run half alone
+    first.signal_all(signal.SIGCONT)
+    assert len(finish(first, 350)) == 1 and not missing(first)
+    assert len(first.covered("silence", node=LIAR)) > 100
+
+
+@pytest.mark.serial
 def test_records_that_a_cut_has_held_up_come_later(crew, patched, tmp_path):
     first, *_ = crew(second=patched(NO_ANSWERS))
     (tmp_path / "cut").touch()

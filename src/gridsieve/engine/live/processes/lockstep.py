@@ -50,14 +50,8 @@ class FarControllers:
     """Tells a plant process when to step. ``monitor`` is that worker's page alone."""
 
     def __init__(
-        self,
-        clock: SharedClock,
-        monitor: StatusPages,
-        phase: float,
-        links: list[PlantLink],
-        seats: list[int],
+        self, monitor: StatusPages, phase: float, links: list[PlantLink], seats: list[int]
     ) -> None:
-        self._clock = clock
         self._monitor = monitor
         self._phase = phase
         self._links = list(zip(links, seats, strict=True))
@@ -67,7 +61,7 @@ class FarControllers:
         before = float(round - 1) + self._phase
         for link, seat in self._links:
             if link.newest < round - 1 and self._monitor.get(0, ANSWERED + seat) <= before:
-                return not self._clock.has_skipped(float(round) + self._phase)
+                return True
         return False
 
 
@@ -169,6 +163,6 @@ class Lockstep:
         return outgoing
 
     def beat(self, frozen: float) -> None:
-        """See ``Mates.beat``."""
-        self.mates.beat(frozen)
+        """See ``Mates.beat``. A host with plants skips no round, as the grid would miss it."""
+        self.mates.beat(0.0 if self._phases else frozen)
         self._pages.set(self._monitor, LAGGARD, float(self.mates.laggard() + 1))

@@ -4,8 +4,8 @@ It waits for a mate, however slow, for as long as heartbeats pass both ways. Aft
 alone and *shuns* the mate: it sends it nothing but heartbeats, until that has caught up. So no
 controller reads a datagram from ahead of its own round, which would date its verdicts wrongly.
 
-When they hear each other again, the one that is behind skips the rounds for which its machine
-stood still. It runs any others, and the one that is ahead waits.
+When they hear each other again, a helper that is behind skips the rounds for which its machine
+stood still. A host runs any others, and the one that is ahead waits.
 
 A plant keeps its controllers in one round only while its host waits for all of theirs. So a host
 that is losing a mate says so. Each then begins a round only once its mates have ended the last.

@@ -131,7 +131,7 @@ class PlantConfig(NamedTuple):
         if self.hold is not None and self.links:
             seats = [config.far.host for config, _ in self.links]
             monitor = StatusPages(shared.pages, self.monitor, 1)
-            real.far = FarControllers(clock, monitor, self.phase, real.links(), seats)
+            real.far = FarControllers(monitor, self.phase, real.links(), seats)
             real.send = Outlet(port.send, clock, seats).send
         rounds = min(part.rounds for part in self.parts.values())
         stepped = real.run(rings, obey, clock.first, rounds)
