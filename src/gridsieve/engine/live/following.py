@@ -36,6 +36,7 @@ _AT_ONCE: Final = 64  # segments
 _RECALLED: Final = 40  # likewise: see ``Follower``
 _READERS: Final = 16
 _IDLE_S: Final = 0.15  # between two readings of another host's log
+_READING_S: Final = 0.01  # and at least so long for each, however many hosts there are
 _PATIENCE_S: Final = 0.05  # a log that takes longer to read is left for the next poll
 
 
@@ -173,7 +174,7 @@ class Follower:
         with_rows: bool = False,
         joined: int = 0,
     ) -> None:
-        self._joined = joined
+        self._joined, self._idle_s = joined, _IDLE_S
         self.progress: dict[int, Progress] = {}  # by island, as far as it has been passed on
         self._logs, self._wants, self._with_rows = logs, wants, with_rows
         self._numbers = {island.name: number for number, island in enumerate(scenario.islands)}
@@ -189,6 +190,7 @@ class Follower:
 
         Another host is asked only as often as it has a segment, unless the ``wait_s`` is None.
         """
+        self._idle_s = max(_IDLE_S, _READING_S * sum(1 for _ in ledger.live()))
         for writer in ledger.writers.values():
             if writer.id in self._followed or self._wants(writer):
                 own = self._followed.setdefault(writer.id, _Log())
@@ -217,7 +219,7 @@ class Follower:
 
     def silence_s(self, writer: str) -> float:
         own = self._followed.get(writer)
-        return time.monotonic() - own.grew_at if own else 0.0
+        return time.monotonic() - own.grew_at - self._idle_s if own else 0.0
 
     def _ask(self, writer: Writer, own: _Log) -> None:
         if own.reading is None and not own.waiting and own.taken != writer.end:
@@ -232,7 +234,7 @@ class Follower:
             except UNREADABLE:
                 own.has_failed = True
             if len(own.waiting) < _AT_ONCE:
-                own.idle_until = time.monotonic() + _IDLE_S
+                own.idle_until = time.monotonic() + self._idle_s
             if own.waiting:
                 own.grew_at = time.monotonic()
 
