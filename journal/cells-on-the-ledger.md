@@ -51,7 +51,12 @@ All of this was on 4 cores of a machine that other work kept busy.
 | From SIGTERM to the exit | 0.7 to 0.9 s | No round was skipped. |
 | The gap after SIGKILL | 5 to 23 rounds | |
 | The launcher's memory | 112 to 117 MiB | No trend. |
-| The judge's memory | 111 to 127 MiB | It grew at nearly every resume. I did not find out why, nor whether it levels off. |
+| The judge's memory | 111 to 127 MiB | It grew at nearly every resume. The earlier outlines explain 2.5 MiB of that, and the rest is not known. |
+
+**Signals at any moment.** 68 random runs on one to three hosts, over a folder and the hosts' disks, each got 3 to 7 SIGTERMs or SIGKILLs, on one host or on all. They came 1.2 to 4.5 s apart, so many fell into a start. Every run was `held`, matched `verify`, and had no round twice. Four had a blemish:
+
+- In two, a host came back after the run had ended without it, and exited with 3.
+- In two, SIGTERM came while Python was still importing, before the launcher takes notice. One printed a traceback as it left. The other lost the signal in a callback of the import system, and ran on to its verdict. Taking notice from the command's start would mend that, but would leave a long rehearsal deaf to SIGTERM, so I left it.
 
 **A short run takes as long as before.** With 12 controllers and 20 rounds, two runs each took 3.4 and 3.5 s, against 3.5 and 3.5 s for the old protocol uncompiled. On two hosts it was 5.2 and 5.4 s, against 5.4 and 5.5 s.
 
