@@ -23,9 +23,13 @@ Every reader reads one thing: `records/ledger`, and the log files beside it. Tha
 **Appended files, or a file for each segment.** A folder store has a file for each. At four segments a second, that is 345,000 files a day, and 1.4 GB of 4 kB blocks that no thinning frees. These figures are computed.
 The mirror appends frames as before, with a short *receipt* that holds the rest of the segment, so it can give the same bytes back as a store.
 
+A calm live run of 48 controllers logged 17.7 bytes for a controller's round. The stores' changed pages took 1.8 of those, and the receipts 0.3. Thinning drops those pages once a checkpoint has followed.
+
 **Only what is confirmed.** A judge that read the spool would be a segment sooner, and would have to take back what a fence makes void. With confirmed segments, a folder never holds a row that its writer's span lacks.
 
 **An outcome for each island, not for each host.** An island's outcome has its own takeovers, faults and clock, so the merge needs no log. Merging 2,500 outcomes took 2.4 CPU-seconds under a profiler, and gave an entry of 367 kB.
+
+A new owner's judge reads every earlier outline once. That took 0.8 kB for each segment, so about 11 MB for an hour. After catching up it held 5.3 MB at round 1,500 and 5.9 MB at round 5,500, for those 48 controllers.
 
 **A takeover is a restart of all controllers.** The judge had that fault already. The grid's time stands still meanwhile, so nothing new is excused.
 A host that goes on from its own disk may skip the rounds that its stores have and its log lacks. The limit of 2 s now holds for each such gap. As a sum, it would end any long run under a scheduler that pre-empts it.
