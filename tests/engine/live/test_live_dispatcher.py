@@ -176,6 +176,13 @@ def test_a_cell_that_was_released_leaves_an_event_to_the_next_owner(fleet, monke
     assert cell.dispatcher.obeyed(1) == 0
 
 
+def test_a_stop_names_the_round_in_which_the_next_owner_ends_a_released_cell(fleet):
+    first, second = fleet()
+    second.run(1, 113).dispatcher.detach(114)
+    end = second.desk.order_stop()
+    assert first.run(1, 113, 114).clock.end == end == 164
+
+
 def test_an_open_ended_run_names_no_last_round(fleet):
     (host,) = fleet(1, replace(MODEL, open_ended=True))
     host.run(1, 5000).dispatcher.detach(MODEL.rounds)

@@ -123,7 +123,8 @@ class Dispatcher:
     def end(self) -> End:
         with self._lock:
             stop = orders.decisive(self._book.stops)
-            return "finished" if stop is None or self.last() == self._rounds else stop.end
+            reached = self._running.group.clock.end if self._running else self._reached
+            return "finished" if stop is None or reached == self._rounds else stop.end
 
     def round(self) -> int:
         """The furthest that has begun."""
@@ -134,11 +135,13 @@ class Dispatcher:
             return min(max(clock.first, math.ceil(clock.front())), clock.end)
 
     def last(self) -> int | None:
-        """The first round that is not to be run. None before the start, and after a release."""
+        """The first round that its islands are not to run, here or elsewhere, if that is known."""
         with self._lock:
             if self._running is not None:
                 return self._running.group.clock.end
-            return self._reached if self._reached == self._rounds or self._book.stops else None
+            if (round := self.round()) == self._rounds:
+                return round
+            return min((self._end(stop, round) for stop in self._book.stops), default=None)
 
     def posted(self, event: int) -> int | None:
         """The round from which the workers here obey an injected event, if they have got it."""
