@@ -6,6 +6,7 @@ from test_live_dispatcher import enter, fleet  # noqa: F401
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import news
+from gridsieve.ledger.entries import Release
 from gridsieve.records.observations import Contact, Isolated, Mishap, OrderPosted
 from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event
@@ -148,3 +149,17 @@ def test_any_hosts_page_shows_an_island_that_stands_still_and_then_its_new_host(
     cells, words, items = shown()
     assert (cells[1], words) == (("h2", 85, "", [1]), "all trusted")
     assert sorted(items) == [(80, "taken over by h2"), (80, "trip")]
+
+
+def test_a_host_that_comes_back_catches_up_though_a_writer_had_an_island_twice(hosts):
+    first, second, third = hosts
+    second.log(1, 50)
+    first.ledger.apply(Release(second.writer, 1, [second.reached.pop(1)]))
+    second.take(1)
+    for rounds in range(50, 100):
+        second.log(1, rounds, first=50)
+    second.log(1, 101, isolation(100))
+    third.fence(second)
+    back = first.fleet.join(0)
+    back.told()
+    assert not back.news._follower.is_behind(back.ledger)

@@ -237,6 +237,7 @@ class Follower:
                 own.idle_until = time.monotonic() + self._idle_s
             if own.waiting:
                 own.grew_at = time.monotonic()
+                own.taken = own.waiting[0].number  # those that a recall passes over never come
 
     def _lacks(self, span: Span) -> bool:
         own = self._followed.get(span.writer)
