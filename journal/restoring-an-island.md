@@ -29,4 +29,4 @@ A host that goes on unfenced keeps each store that is newer than the log's, and 
 That was wrong twice with `--spread`. The owner's disk moved the first round on, so a helper's logged rows up to there came to count, while its writes of those rounds had been held back: a false `durable broken`. Each segment now lists the writes that are ahead too.
 Then a model that tested from outside killed all hosts just after a lie. The owner's stores had isolations that were signed by helpers' nodes, whose own stores came from the log without them. So an island that was spread never goes on from a disk. All its stores come from the log, and the later rounds are run again.
 
-An event that fell wholly into the gap keeps its `at`, and gets a later end. Moving all of it would be wrong: it did run in the gap, and a store may hold the isolation. The workers get it as an order, so it is on the tape. A hijack is not prolonged past its reinstatement.
+An event that fell wholly into the gap keeps its `at`, and gets a later end. Moving all of it would be wrong: it did run in the gap, and a store may hold the isolation. Only attacks and sensor faults count from that `at`, though. A cut that did so gave a false `stale broken`: its node had been heard meanwhile, on a helper whose log was lost. The workers get it as an order, so it is on the tape. A hijack is not prolonged past its reinstatement.

@@ -190,6 +190,8 @@ class Deliveries:
         event, island = self._events[hit.event], self._island.name
         if late := self._prolonged.get(hit.event):
             hit.until = late.until if late.until <= self._rounds else None
+            if not (event.kind.compromises or event.kind.attacks):  # else a lie may be from before
+                hit.round = late.round
         if hit.event in self._cut_short:
             cut = self._cut_short[hit.event]
             own_end = late.until if late else cut.until
@@ -198,7 +200,8 @@ class Deliveries:
         if (order := self._order_of(hit.event)) is None:
             return True
         end = hit.until or self._rounds
-        hit.round = self._obeyed(order, island if event.kind.target == "plant" else hit.node)
+        actor = island if event.kind.target == "plant" else hit.node
+        hit.round = max(hit.round, self._obeyed(order, actor))
         happened = hit.round < end
         if not happened and event.at < end:
             self._too_late(event, hit.node, hit.round)

@@ -337,6 +337,15 @@ def test_an_event_that_runs_late_hits_for_as_long_as_it_was_prolonged(do):
     assert (rounds_of(found), found.faults) == ([(0, 620, 720)], [])
 
 
+@pytest.mark.parametrize("injected", [[], [0]])
+@pytest.mark.parametrize(("keys", "begins"), [({"do": "cut"}, 620), (hijack(0, A), 500)])
+def test_only_an_attack_counts_from_before_it_ran_late(keys, begins, injected):
+    """Its node was down with a helper. That may have run on unlogged, and been heard."""
+    event = keys | {"at": 500, "until": 600, "nodes": [A]}
+    lives = life(0, obeyed(500, 0), Prolonged(620, 0, 0, 720)), life(1, obeyed(500, 0))
+    assert rounds_of(derive(*lives, events=[event], injected=injected)) == [(0, begins, 720)]
+
+
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
     crash = {"at": 200, "until": 400, "do": "crash", "nodes": [B]}
     steps = [Signalled(real, B, at) for at, real in ((200, 261), (400, 400))]
