@@ -94,10 +94,14 @@ def test_a_rig_that_rings_is_never_held(tmp_path):
     assert any("moved as if a load had" in note for note in verdict.notes)
 
 
-def test_a_brief_sag_beside_a_load_that_may_have_moved_leaves_safe_open(tmp_path):
-    run = as_rig(tmp_path, event(400, "load", "bench/a", scale=1.5), metered="")
+def test_a_load_that_may_have_moved_lifts_no_limit_of_safe_or_stale(tmp_path):
+    step = event(400, "load", "bench/a", scale=1.5)
+    run = as_rig(tmp_path, step, metered="", network={"loss": 0.05})
+    run.mark(500, "bench/a", "bench/b", "suspect")
+    run.mark(501, "bench/a", "bench/b", "trusted")
     run.set("plant", "round == 500 and node == 'bench/b'", voltage=0.94)
-    assert run.judge().promises["safe"] == "inconclusive"
+    promises = run.judge().promises
+    assert (promises["safe"], promises["stale"]) == ("inconclusive", "inconclusive")
 
 
 @pytest.mark.parametrize("scales", [{}, CHANGEOVER], ids=["at rest", "changeover"])

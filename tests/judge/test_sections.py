@@ -191,9 +191,9 @@ def test_a_controller_that_believes_one_liar_about_a_breaker_is_broken(tmp_path)
     assert left(run.judge()) == set() and run.judge().promises["agreement"] == "broken"
 
 
-def test_so_is_one_that_signs_false_contacts_among_other_tactics(tmp_path):
+def test_a_byzantine_that_signs_false_contacts_is_a_false_watcher(tmp_path):
     isle = ship()
-    isle["lines"][6]["watchers"] = ["d"]
+    isle["lines"][6]["watchers"] = ["d", "e"]
     liar = event(100, "hijack", "i/d", attack="byzantine", options={"first": {"contacts": "hide"}})
     assert "watchers" in left(sail(tmp_path, TIE, liar, isle=isle).judge())
 
