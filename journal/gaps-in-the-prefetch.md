@@ -39,3 +39,24 @@ The whole squall on 12 full cores cost 107, 115 and 115 before, and 123, 123 and
   By arithmetic that is one false `stale` in two million rounds of a link, and a large run has more. It needs a way to notice loss and fall back, and the trials to show that.
 - **Receipts in batches.** They cost 1.3 µs, a third of it the look at the socket's drops after a loss. A kill would lose the batch.
 - **Fewer page faults.** A controller takes five in 300 calm rounds, most of them in the `malloc` of a signature.
+
+## Against `a3b90305`
+
+`5f139b41` took turns with it on the seeds 60210 to 60212. The host took cores away during the first two pairs, so only the third is quiet. The floor cost 41 to 53 µs.
+
+| µs for a controller's round | `a3b90305` | `5f139b41` | target |
+|---|---|---|---|
+| the squall on 12 cores, strict | 119, 109, 109 | 127, 115, 117 | 0.55 of it |
+| % of its rounds missed | 7.6, 1.5, 2.1 | 7.1, 3.6, 3.5 | |
+| of those, conclusive | 2 | 1 | |
+| the same on 8 cores, never conclusive | 152, 115, 101 | 97, 155, 105 | |
+| % of its rounds missed | 49, 29, 20 | 17, 49, 23 | 0.5 |
+| the surge's first 1,100 rounds on 16 cores | 123, 129, 103 | 115, 126, 110 | 0.7 of it |
+| the controllers' own processes at rest | 102, 106, 81 | 83, 108, 91 | |
+| the attack's first 20 rounds, over that | 1.71, 1.87, 1.82 | 1.83, 1.68, 1.66 | 1.3 |
+| 500 with the built-in policy, strict | 101, 150, 99 | 99, 115, 107 | |
+| the same with an empty subclass | 308, 309, 291 | 181, 218, 194 | 1.3 of the row above |
+| virtual islands of 16 | 8.5, 10.9, 8.1 | 7.0, 9.0, 8.5 | |
+| virtual islands of 256 | 48, 48, 36 | 34, 48, 39 | twice the row above |
+
+**So the squall still costs 6 to 7% more than before the tape, the receipts and sections,** and only a user's policy has gained for sure. I did not profile the launcher's part of that, which takes the tape and matches the receipts.
