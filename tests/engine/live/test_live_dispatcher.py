@@ -183,6 +183,17 @@ def test_a_stop_names_the_round_in_which_the_next_owner_ends_a_released_cell(fle
     assert first.run(1, 113, 114).clock.end == end == 164
 
 
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_so_does_one_that_is_given_while_no_host_runs_an_island(fleet, is_fenced):
+    first, second = fleet()
+    second.log(1, 730)
+    second.answers = False
+    if is_fenced:
+        first.fence(second)
+    end = first.desk.order_stop()
+    assert first.run(1, 729, 730).clock.end == end == 780
+
+
 def test_an_open_ended_run_names_no_last_round(fleet):
     (host,) = fleet(1, replace(MODEL, open_ended=True))
     host.run(1, 5000).dispatcher.detach(MODEL.rounds)

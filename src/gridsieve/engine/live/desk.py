@@ -173,11 +173,16 @@ class Desk:
             return list(self._book.agenda.events)
 
     def _furthest(self, asking: bool = False) -> int:
-        """The round of this host's cells. If it has none, it may be ``asking`` the others."""
+        """The round of this host's cells. If it has none, it may be ``asking`` owners and logs."""
         standings = self._standing(Question())
         if asking and not standings:
             standings = self._injector.hurry()
-        return max((one.round for one in standings.values()), default=0)
+        rounds = [one.round for one in standings.values()]
+        if asking and not standings:
+            with suppress(*following.UNREADABLE):
+                for island in range(len(self._scenario.islands)):
+                    rounds += (span.rounds.stop for span in self._logs.spans(island))
+        return max(rounds, default=0)
 
     def _answer(self, request: bytes) -> bytes:
         question = msgpack.decode(request, type=Question)
