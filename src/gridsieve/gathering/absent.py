@@ -7,6 +7,7 @@ from the ledger and that island's own segments.
 import shutil
 import zlib
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -24,12 +25,14 @@ from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.sources import Sources
 from gridsieve.judge.verdict import Verdict
 from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged
 from gridsieve.legacy.hostlogs import run as old_runs
 from gridsieve.legacy.hostlogs.segment import with_rounds
 from gridsieve.records import log
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo, saved_info
 from gridsieve.records.mirror import read_ledger
+from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import KeySpan, joined, lacking
 from gridsieve.runfolder import manifest, names, series
@@ -83,7 +86,22 @@ def seal(
             raise SimulatorError(f"{folder}: the logs here lack a part of the run")
         for number, records in record(course, bare, entries, [], None)[1].items():
             outcomes[number].records = records
-    return _seal(folder, planned, ledger, concluded, outcomes, tables)
+    files = _logged_files(ledger, segments) or {
+        "scenario.toml": scenarios.dumps(planned).encode(),
+        **dict(scenarios.attachments(planned)),
+    }
+    return _seal(folder, planned, files, ledger, concluded, outcomes, tables)
+
+
+def _logged_files(ledger: Ledger, segments: Segments) -> dict[str, bytes]:
+    """The scenario and the user's code, as the first island's owner began with them."""
+    for span in ledger.islands[0].spans:
+        for number in span.segments:
+            with suppress(Damaged):
+                for frame in Payload.decode(segments(span.writer, number).payload).frames:
+                    if (start := log.outline(frame).start) and start.files:
+                        return start.files
+    return {}
 
 
 def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
@@ -96,13 +114,14 @@ def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
     disks = found.disks(found.history(planned).scenario.events)
     outcomes = judge.close(numbers, disks, with_records=True)
     concluded = conclusion.of_outcomes(planned, found.ledger, outcomes)
-    _seal(folder, planned, found.ledger, concluded, outcomes)
+    _seal(folder, planned, found.outlines.files, found.ledger, concluded, outcomes)
     return concluded
 
 
 def _seal(
     folder: Path,
     planned: Scenario,
+    files: dict[str, bytes],
     ledger: Ledger,
     concluded: Conclusion,
     outcomes: Mapping[int, Outcome],
@@ -114,8 +133,6 @@ def _seal(
         info.complete, info.segments = False, joined(span for one in spans for span in one)
         info.absent = [island.name for island in planned.islands]
     scenario = conclusion.as_run(planned, ledger, info)
-    files = {"scenario.toml": scenarios.dumps(planned).encode()}
-    files |= scenarios.attachments(planned)
     records = {one.result.number: one.records for one in own if one.records}
     results = list(map(_as_thinned, scenarios.split(planned), own))
     drafts.resume(folder, {}, sync=True)

@@ -50,7 +50,8 @@ def test_tables_come_from_their_owners_and_are_those_of_gather(
     dies = mishap == "death in a file"
     env = patched(WATCHED.format(mishap=MISHAPS[mishap], dies_in_a_file=dies))
     write(scenario(60, hijack(20, "isle-1/0"), hijack(30, "isle-2/1"), islands=3))
-    hosts = [part(index, 3, env=env) for index in range(3)]
+    (tmp_path / "mine.py").write_text("from gridsieve.control.screened import Screened as Mine")
+    hosts = [part(index, 3, "--policy", "mine.py:Mine", env=env) for index in range(3)]
     for host in hosts[: 2 if dies else 3]:
         host.ends(0)
     run = hosts[0]
@@ -63,4 +64,13 @@ def test_tables_come_from_their_owners_and_are_those_of_gather(
     again.mkdir()
     assert gather(again, sorted(tmp_path.glob("kept-*"))).complete
     assert manifest.listed(again) == manifest.listed(run.out) and not manifest.problems(run.out)
+    assert "code.zip" in manifest.listed(run.out)
     assert not (run.out / "records").exists() and not [*hosts[1].out.rglob("*.parquet")]
+
+
+def test_a_folder_without_long_tables_keeps_the_users_code(start, write, tmp_path):
+    write(scenario(30))
+    (tmp_path / "mine.py").write_text("from gridsieve.control.screened import Screened as Mine")
+    run = start("out", "--policy", "mine.py:Mine", "--no-tables")
+    run.ends(0)
+    assert "code.zip" in manifest.listed(run.out) and not manifest.problems(run.out)
