@@ -27,7 +27,10 @@ A wrong guess: a hijacked converter's trip was at first never the controllers' d
 
 Equal shares alone blamed too much. Of 321 drawn runs, 92 had trips and 10 blamed the controllers. Nine of those were sections that had collapsed with every converter at its ceiling, or had a converter that was down or hijacked, where the load flow says little. So spent converters are a cause, and the free ones answer for another only if they let its voltage go.
 
-A `step` is no cause if the current was already above its fair value, by enough to matter, before each of the steps of the last 20 rounds. A lie that trips a relay within 20 rounds, while large loads also step, can still be laid to the step. Any blackout breaks `safe` all the same.
+A `step` is no cause if the current was already above its fair value, by enough to matter, before each of the steps of the last 20 rounds. That alone let a lie pass `safe` if it began beside steps, even ones that relieved the relay.
+So a load flow on the droop lines now also takes off what the setpoints have added since the step.
+
+In about 1,000 drawn runs, 3 of 22 trips lost the cause `step` by that, and none gained it. None of the three needed a lie: a converter or a line had gone, and within two rounds the neighbors' safety filters pushed a converter from 1.13, 1.31 or 1.23 past its relay. Setpoints left alone would not have tripped it then.
 
 ## The ramp
 

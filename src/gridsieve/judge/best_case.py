@@ -65,6 +65,32 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
         rating_kw=flow.converters[wanted] * grid.rating_kw,
     )
     buses = flow.buses[wanted]
+    voltage = _voltages(chunk, rows, buses, sources, ends)
+    voltage[~(buses & grid.is_bus)] = np.nan
+    drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
+    fails = way * (other_limit - voltage) > settings.sensors.line_error * drop[:, None]
+    below = sources.setpoint - voltage[:, : free.shape[1]]
+    share = (below / sources.droop).clip(floor, ceiling)
+    fails[:, : free.shape[1]] |= (way * share > most) & ~free & chunk.honest[rows]
+    holding = way * below < 2 * _STIFF
+    return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
+
+
+def at_setpoints(chunk: Chunk, flow: SectionFlow, setpoints: Array) -> tuple[Array, Array]:
+    """The voltages and shares in each of the flow's rounds, if all droop lines had these."""
+    grid, now, rows = chunk.setting.grid, chunk.loads.conditions, flow.rows
+    droop = np.broadcast_to(grid.sheet.droop, setpoints.shape)
+    limits = now.min_share[rows], now.max_share[rows]
+    sources = _Sources(setpoints, droop, *limits, flow.converters * grid.rating_kw)
+    ends = chunk.setting.case.settings.limits.voltage
+    voltage = _voltages(chunk, rows, flow.buses, sources, ends)
+    return voltage, ((setpoints - voltage[:, : len(setpoints.T)]) / droop).clip(*limits)
+
+
+def _voltages(
+    chunk: Chunk, rows: Array, buses: Array, sources: _Sources, ends: tuple[float, ...]
+) -> Array:
+    grid, now = chunk.setting.grid, chunk.loads.conditions
     loads_kw = np.array([kw[rows] * buses for kw in now[:3]])
     voltage = np.empty(buses.shape)
     closed = now.line_closed[rows]
@@ -76,15 +102,7 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
         for part in np.array_split(same, min(1 + len(same) * lines.size // _CELLS, len(same))):
             own = _Sources(*(values[part] for values in sources))
             voltage[part] = _solve(lines, loads_kw[:, part], own, ends, grid.smallest_kw)
-    voltage = voltage[windows.latest(is_new)]
-    voltage[~(buses & grid.is_bus)] = np.nan
-    drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
-    fails = way * (other_limit - voltage) > settings.sensors.line_error * drop[:, None]
-    below = sources.setpoint - voltage[:, : free.shape[1]]
-    share = (below / sources.droop).clip(floor, ceiling)
-    fails[:, : free.shape[1]] |= (way * share > most) & ~free & chunk.honest[rows]
-    holding = way * below < 2 * _STIFF
-    return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
+    return np.asarray(voltage[windows.latest(is_new)])
 
 
 def _solve(

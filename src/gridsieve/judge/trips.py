@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridsieve.judge import causes, windows
+from gridsieve.judge.best_case import at_setpoints
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
 from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
@@ -79,20 +80,12 @@ class Trips:
             return trip
         timed = recent[known[-int(over[known[-1]]) :]]
         trip.amperes = finite(np.abs(chunk.protection["current_a"][timed, at]).max())
-        if self._is_driven(relay, chunk.first + int(timed[-1])):
+        last = chunk.first + int(timed[-1])
+        if _is_driven(self._setting, relay.name, range(last, last + 1)):
             trip.cause = "held"
         elif not any(one.preventable for one in earlier):
             trip.cause = _lasting_cause(chunk, at, timed[-NOTICE:]) or _step(chunk, at, timed)
         return trip
-
-    def _is_driven(self, relay: Relay, round: int) -> bool:
-        """Whether malware moves its converter. One that only lies in messages does not."""
-        return any(
-            hit.node == relay.name
-            and hit.event.traits.moves_converter
-            and hit.start <= round < hit.until
-            for hit in self._setting.case.hits
-        )
 
 
 def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
@@ -131,7 +124,8 @@ def _is_beyond_them(chunk: Chunk, relay: Relay, flow: SectionFlow) -> Array:
 def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     """Whether a step began it, and left them less time than the promises give them.
 
-    What the current was above its fair value before each recent step is of their making.
+    What the current was above its fair value before a step is of their making, and so is what
+    their setpoints have added since.
     """
     setting, relay = chunk.setting, chunk.setting.grid.relays[at]
     rounds, onset = relay.rounds(setting.case.settings.round_ms), int(timed[0])
@@ -141,12 +135,48 @@ def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
         return None
     first, amperes = max(onset - NOTICE, 0), np.abs(chunk.protection["current_a"][:, at])
     befores = np.array([first + start - 1 for start, _ in windows.spans(steps[first : onset + 1])])
-    unfair_a = 0.0
-    if befores[0] >= 0 and chunk.plant_present[befores].all():
-        found = _flows_at(chunk, relay, befores)
-        beyond = [(amperes[one.rows] - _fair_amperes(chunk, at, one)).min() for one in found]
-        unfair_a = max(min(beyond, default=0.0), 0.0)
-    return "step" if amperes[timed].min() - unfair_a >= FULL * relay.setting_a else None
+    if befores[0] < 0 or not chunk.plant_present[befores].all():
+        return "step"
+    for before in befores.tolist():
+        flows_then = _flows_at(chunk, relay, np.array([before]))
+        beyond = (amperes[before] - _fair_amperes(chunk, at, one)[0] for one in flows_then)
+        unsteered = (
+            _unsteered_amperes(chunk, at, one, before) for one in _flows_at(chunk, relay, timed)
+        )
+        least_a = np.fmin.reduce(np.concatenate([amperes[timed], *unsteered]))
+        if least_a - max([0.0, *beyond]) >= FULL * relay.setting_a:
+            return "step"
+    return None
+
+
+def _unsteered_amperes(chunk: Chunk, at: int, flow: SectionFlow, since: int) -> Array:
+    """What it would have carried, had the controllers left their setpoints as in that round."""
+    setting, rows = chunk.setting, flow.rows
+    grid, relay = setting.grid, setting.grid.relays[at]
+    followed = np.nan_to_num(chunk.followed[rows], nan=1.0)
+    span = range(chunk.first + since, chunk.first + int(rows[-1]) + 1)
+    is_driven = [_is_driven(setting, name, span) for name in setting.graph.names]
+    kept = np.where(is_driven | np.isnan(chunk.followed[since]), followed, chunk.followed[since])
+    (voltage, share), (kept_voltage, kept_share) = (
+        at_setpoints(chunk, flow, setpoints) for setpoints in (followed, kept)
+    )
+    if relay.lines:
+        more_kw = grid.flows(kept_voltage - voltage, chunk.loads.conditions.line_closed[rows])
+    else:
+        more_kw = (kept_share - share) * grid.rating_kw
+    more_a = more_kw[:, relay.watches] * 1000 / setting.case.island.volts
+    return np.asarray(np.abs(chunk.protection["current_a"][rows, at] + more_a))
+
+
+def _is_driven(setting: Setting, node: str, rounds: range) -> bool:
+    """Whether malware moves its converter then. One that only lies in messages does not."""
+    return any(
+        hit.node == node
+        and hit.event.traits.moves_converter
+        and hit.start < rounds.stop
+        and rounds.start < hit.until
+        for hit in setting.case.hits
+    )
 
 
 def _is_their_limit(chunk: Chunk, relay: Relay) -> bool:
