@@ -4,21 +4,27 @@ import itertools
 import json
 import random
 import shutil
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 import pyarrow.parquet as pq
 import pytest
+from click.testing import CliRunner
 from gather_rigs import SCENARIO, everything, flip, holdings, host, killed_at
 from log_rigs import ANOTHER, RUN, gathered, image, life, pair, put_store, records, rows, save
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
+from gridsieve.cli import runs, terminal
+from gridsieve.cli.shell import Answer
 from gridsieve.errors import InputError
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, store
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest
+from gridsieve.runner import fetching
+from gridsieve.system import folders
 
 
 @pytest.mark.parametrize("damage", ["rounds.parquet", "run.json"])
@@ -132,6 +138,19 @@ def test_gather_follows_no_link(shell, link, target):
     before = shell.files()
     assert f"{link}: this is a link" in shell("gather", "sent", expect=2).stderr
     assert shell.files() == before
+
+
+def test_hosts_that_share_a_folder_gather_it_in_turn(shell, monkeypatch):
+    """Another host's command has the folder when this one has collected its records."""
+    own = save(shell.folder / "o", host(0) + host(1))
+    other, held, done = ExitStack(), [], Answer(None, "")
+    other.enter_context(folders.running(own))
+    monkeypatch.setattr(fetching, "from_afar", lambda *_: [])
+    monkeypatch.setattr(terminal, "note", lambda text: "waiting" in text and other.close())
+    monkeypatch.setattr(runs, "judged", lambda *_: held.append(folders.is_running(own)) or done)
+    with other:
+        ended = CliRunner().invoke(runs.gather, [str(own), "--hosts", "127.0.0.1,127.0.0.2"])
+    assert (ended.exit_code, held) == (0, [True])
 
 
 def test_a_new_folder_takes_the_hosts_own_out_folders(shell):

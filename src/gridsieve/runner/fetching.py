@@ -80,7 +80,7 @@ def _take(found: Found, out: Path, verdicts: Verdicts, note: Note) -> None:
     if found.ledger.verdict is not None and (planned := _planned(found)):
         concluded, info = Conclusion.decode(found.ledger.verdict.payload), saved_info(out)
         concluding.fit_to_disk(out, planned, concluded.info, verdicts, note)
-        if verdicts.islands is not None:
+        if verdicts.islands is not None and not _may_have_the_only_rows(out):
             wanted = [at for at, one in enumerate(planned.islands) if one.name in verdicts.islands]
             found.copy_to(out, wanted, [], note)
             if manifest.listed(out) and info and info.absent:
@@ -95,6 +95,12 @@ def _take(found: Found, out: Path, verdicts: Verdicts, note: Note) -> None:
 def _is_complete(out: Path) -> bool:
     info = saved_info(out)
     return info is not None and info.complete and not manifest.problems(out)
+
+
+def _may_have_the_only_rows(out: Path) -> bool:
+    """Sealing it anew would empty its tables, and no log here may be left to fill them."""
+    info = saved_info(out)
+    return info is not None and info.rounds_run > 0 and (info.complete or not manifest.listed(out))
 
 
 def _planned(found: Found) -> Scenario | None:

@@ -275,6 +275,19 @@ def test_a_part_goes_on_until_host_0_has_its_run_and_is_else_set_aside(
         assert parts.run_in(parts.find(tmp_path / "elsewhere", hosts, run)) == run
 
 
+def test_two_parts_of_one_run_are_both_kept(disks, tmp_path):
+    part, hosts = part_of_a_run(disks, tmp_path)
+    for name in "ab":
+        shutil.copytree(part, tmp_path / name)
+        (tmp_path / name / "records" / name).touch()
+    for name in "ab":
+        shutil.rmtree(part, ignore_errors=True)
+        (tmp_path / name).rename(part)
+        with parts.holding(tmp_path / "new", hosts, str):
+            assert not parts.run_in(part)
+    assert sorted(path.name for path in tmp_path.glob("earlier-*/records/?")) == ["a", "b"]
+
+
 def test_a_part_that_is_in_use_stays_where_it_is(disks, tmp_path):
     part, hosts = part_of_a_run(disks, tmp_path, folder_on=0)
     with folders.running(part), pytest.raises(InputError, match="still going on"):

@@ -1,0 +1,50 @@
+"""`gather --hosts` adds the long tables that a run has left with its hosts."""
+
+import shlex
+
+import pytest
+from live_rigs import NAMES, Command, scenario
+from machine_share import free_port
+
+from gridsieve.records import log
+
+pytestmark = pytest.mark.serial
+
+NO_ROOM = """
+import shutil
+usage = shutil.disk_usage(".")._replace(free=10_000)
+shutil.disk_usage = lambda _: usage
+"""
+
+
+@pytest.fixture
+def run(start, write, tmp_path):
+    """With it comes a function that gathers it."""
+    write(scenario(60, islands=2))
+    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--data", tmp_path / "far"
+    (run := start("out", *hosts, "--no-tables")).ends(0)
+    return run, lambda *options, **more: start("out", *hosts, *options, verb=["gather"], **more)
+
+
+def test_no_log_is_fetched_without_room_for_it_and_the_advice_works_as_printed(run, patched):
+    run, gather = run
+    (cramped := gather(env=patched(NO_ROOM))).ends(0, 3)
+    assert "this disk has no room for all hosts' logs and their tables" in cramped.text
+    assert {key.stream for key in log.index([run.out])} <= {0} and run.manifest["absent"]
+    (again := gather("--no-tables")).ends(0)
+    (advice,) = (line for line in again.text.splitlines() if line.startswith("To add them: "))
+    words = shlex.split(advice.removeprefix("To add them: gridsieve "))
+    Command(run.out.parent, words[1], *words[2:], verb=words[:1]).ends(0)
+    assert run.manifest["complete"] and not run.manifest["absent"]
+
+
+@pytest.mark.parametrize(
+    ("added", "lost"), [(["--island", "isle-1"], "manifest.sha256"), ([], "verdicts.parquet")]
+)
+def test_the_hosts_take_no_tables_from_a_damaged_folder(run, added, lost):
+    run, gather = run
+    gather(*added).ends(0)
+    before = run.rows("plant", node="isle-1/0")
+    (run.out / lost).unlink()
+    gather("--island", "isle-0").ends(0)
+    assert run.rows("plant", node="isle-1/0") == before != []
