@@ -33,7 +33,7 @@ from gridsieve.gathering.gather import gather
 from gridsieve.ledger import entries
 from gridsieve.records import log, raw, segment
 from gridsieve.records.info import Pace
-from gridsieve.records.observations import Broken, MissedBeats, OrderPosted
+from gridsieve.records.observations import Broken, MissedBeats, OrderPosted, Overrun, SlowSync
 from gridsieve.records.payload import Payload
 from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import manifest, sizes
@@ -253,3 +253,29 @@ def test_an_event_that_the_ledger_here_lacks_proves_nothing_from_its_round_on(tm
     segments = life(pair(), 0, range(100))
     segments[2].observations = [OrderPosted(60, 0, 0)]
     assert gathered(tmp_path, segments).unlisted_round == 60
+
+
+def test_without_its_ledger_a_run_does_not_pass_for_one_that_was_asked_to_stop(tmp_path):
+    save(tmp_path, life(pair(rounds=1000), 0, range(600), end="asked"))
+    (tmp_path / "records/ledger").unlink()
+    assert not gather(tmp_path, sync=False).asked_to_stop
+
+
+def test_nor_does_one_with_an_island_that_was_left_to_an_owner_who_never_came(tmp_path):
+    fleet = Fleet(tmp_path).run((600, "asked"), (300, "released"))
+    assert not gather(fleet.out, [fleet.second.folder], sync=False).asked_to_stop
+
+
+def test_what_was_seen_in_void_rounds_excuses_nothing(tmp_path):
+    plan = pair(rounds=1000)
+    before, after = life(plan, 0, range(600), end=None), life(plan, 0, range(500, 1000))
+    before[-1].observations = [SlowSync(550, 590, "isle/a"), Overrun(550, "isle/a", 3)]
+    assert not gathered(tmp_path, before + after).overruns
+    assert {row[4] for row in rows(tmp_path, "faults")} == {"restart"}
+
+
+def test_the_failure_of_an_earlier_epoch_still_counts(tmp_path):
+    plan = pair(rounds=1000)
+    before, after = life(plan, 0, range(500), end=None), life(plan, 0, range(500, 1000))
+    before[-1].failures = ["the policy raised"]
+    assert gathered(tmp_path, before + after).failures == ["the policy raised"]

@@ -11,6 +11,7 @@ import shutil
 import signal
 import sys
 import time
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -27,6 +28,7 @@ from processes import alive
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
+from gridsieve.scenario.protection import relays
 from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.fuzz import cases, hardware
 
@@ -272,9 +274,11 @@ def _check_energy(live: api.Run, island) -> None:
     shed = set()
     if island.equipped_buses:
         shed = set(live.frame("equipment", **where).query("shed > 0")["round"])
-    if island.relay_count:  # nor does the schedule know of open lines
-        opened = live.frame("protection", **where).dropna()
-        shed |= set(opened[opened["part"].str.contains(" to ")]["round"])
+    tripped = defaultdict(set)  # lines, by round
+    if island.relay_count:
+        lines = {relay.name: relay.lines for relay in relays(island)}
+        for row in live.frame("protection", **where).dropna().itertuples():
+            tripped[row.round].update(lines[row.part])
     now, sums = Schedule(live.scenario, island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)
@@ -282,8 +286,8 @@ def _check_energy(live: api.Run, island) -> None:
             loads = np.array(now.power_kw) + at * now.current_kw + at**2 * now.resistance_kw
             lost = sum(
                 (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
-                for line, is_open in zip(island.lines, now.openings, strict=True)
-                if not is_open
+                for number, line in enumerate(island.lines)
+                if not (now.openings[number] or number in tripped[round])
             )
             sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
     given, taken, lost, turnover = sums

@@ -13,7 +13,6 @@ import psutil
 import pytest
 from live_rigs import (
     ENDLESS,
-    LONG_OUTAGE,
     NAMES,
     SECRET,
     during,
@@ -95,7 +94,6 @@ def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
 @pytest.mark.parametrize(
     ("count", "victim", "disk"), [(2, 0, "keep"), (2, 1, "keep"), (3, 0, "empty"), (3, 1, "empty")]
 )
-@LONG_OUTAGE
 def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     """It is kept away for 40 rounds, and the run lasts until it has been back for 150."""
     step = {"at": 100, "do": "load", "island": "isle-0", "scale": 1.3}

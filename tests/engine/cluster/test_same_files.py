@@ -1,7 +1,7 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.records.mirror import read_ledger
@@ -204,7 +204,6 @@ class Mine(Screened):
     ],
     ids=["held", "emptied", "late", "late and no disk"],
 )
-@LONG_OUTAGE
 def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     (tmp_path / "mine.py").write_text(LOGGER.format(opening))

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
-import pytest
 from processes import alive, is_judge
 
 from gridsieve.engine.live.part import Part
@@ -22,7 +21,6 @@ from gridsieve.records import log
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
-LONG_OUTAGE = pytest.mark.serial  # to go, with its last use
 
 
 def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4) -> str:

@@ -104,6 +104,15 @@ def test_an_event_that_is_saved_late_runs_late_and_says_so(fleet, sync_rounds, b
     assert (Prolonged(begins, 0, 1, until) in cell.logged) == (until > 5081)
 
 
+@pytest.mark.parametrize(("cleaned", "until"), [(90, 60), (110, 110), (200, 120)])
+def test_a_hijack_that_runs_late_does_not_outlast_a_reinstatement(fleet, cleaned, until):
+    (host,) = fleet(1)
+    node = {"nodes": ["isle-1/0"]}
+    enter(host, [1], Injected(Event(at=40, until=60, do="hijack", attack="random", **node)))
+    enter(host, [1], Injected(Event(at=cleaned, do="reinstate", **node)))
+    assert host.run(1, 100, first=100).events[0].until == until
+
+
 def test_an_event_whose_sync_outlasts_the_run_is_not_confirmed(fleet):
     (host,) = fleet(1)
     cell = host.run(1, 5000)

@@ -21,6 +21,7 @@ from gridsieve.records.observations import ByKind, Prolonged, Snapshot, Stored, 
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import pages_of
 from gridsieve.records.segment import PLANT, Rows, Start
+from gridsieve.system import folders
 
 MODEL = scenarios.loads(scenario(100_000))
 (ISLAND,) = MODEL.islands
@@ -188,3 +189,17 @@ def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):
     old.run(2)
     assert old.taken_over(tmp_path / "new", segment=1).state.prolonged == {3: late}
     assert old.taken_over(tmp_path / "new", segment=2).state.prolonged == {}
+
+
+def test_a_store_that_was_only_made_ahead_of_round_0_skips_no_round(tmp_path):
+    (own := drive_in(tmp_path).mount()).write(0, 1.0, [])
+    own.sync()
+    assert restore(tmp_path, MODEL, {0: Duty(1, None, True, [], [], False)}, None).first == 0
+
+
+def test_a_void_store_is_gone_for_good_before_the_next_epoch_begins(tmp_path, monkeypatch):
+    """Or a power loss could bring it back, and it would pass for one that is ahead of the log."""
+    old, synced = Epoch(tmp_path).run(4, writes=1.0), []
+    monkeypatch.setattr(folders, "sync_all", lambda _, names: synced.extend(names))
+    restore(tmp_path, MODEL, {0: Duty(1, old.spans[2], False, [], [], False)}, old.payloads)
+    assert {f"state/{NODE}", f"state/{NODE}/{store.FILE_NAME}"} <= {*synced}
