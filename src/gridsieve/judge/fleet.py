@@ -337,7 +337,7 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         definite = outcome.definite[promise]
         seen = earliest([*finding.violations, *definite])
         certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
-        finding.violations = [] if damaged or run.outvoted else certain
+        finding.violations = [] if damaged else certain
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0

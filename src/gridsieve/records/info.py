@@ -177,7 +177,6 @@ class RunInfo(msgspec.Struct, kw_only=True):
     voided: list[Broken] = []  # announced, in rounds that no log here has
     every_event: bool = False  # whatever is gone, a whole log has each event that was obeyed
     contested: bool = False  # in older releases, another host may have given a verdict
-    outvoted: bool = False  # and that one may be `held` or `broken`, so this one is neither
     hosts: list[HostRecord] = []
     replay: Replay | None = None  # then all that was measured above is the live run's
 
