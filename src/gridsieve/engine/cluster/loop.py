@@ -15,6 +15,7 @@ Work = Coroutine[Any, Any, Result]
 
 BLOCKING_CALLS = 16  # at once; a thread is started only when the others are busy
 _M_ARENA_MAX = -8
+_CLOSED = "this host has left the run"
 
 
 class Job(Generic[Result]):
@@ -56,22 +57,34 @@ class Loop:
         self._loop = asyncio.SelectorEventLoop()
         self._loop.set_default_executor(ThreadPoolExecutor(BLOCKING_CALLS, "blocking"))
         self._thread = Thread(target=self._loop.run_forever, name="hosts", daemon=True)
-        self._starting = Lock()
+        self._starting, self._is_closed = Lock(), False
 
     def start(self, work: Work[Result]) -> Job[Result]:
-        with self._starting:  # only now, so that the launcher can first fork without threads
-            if self._thread.ident is None:
-                self._thread.start()
-        return Job(self._loop, work)
+        """A thread that outlasts the loop, as one that serves the operator may, gets an error."""
+        with self._starting:
+            if self._is_closed:
+                work.close()
+                raise ConnectionAbortedError(_CLOSED)
+            return self._start(work)
 
     def run(self, work: Work[Result]) -> Result:
-        return self.start(work).result()
+        try:
+            return self.start(work).result()
+        except asyncio.CancelledError:
+            raise ConnectionAbortedError(_CLOSED) from None
+
+    def _start(self, work: Work[Result]) -> Job[Result]:
+        if self._thread.ident is None:  # only now, so that the launcher can fork without threads
+            self._thread.start()
+        return Job(self._loop, work)
 
     def close(self) -> None:
         async def cancel_the_rest() -> None:
             await _cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-        self.run(cancel_the_rest())
+        with self._starting:
+            self._is_closed = True
+        self._start(cancel_the_rest()).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
