@@ -49,6 +49,28 @@ def test_a_users_other_threads_count_toward_the_limit_on_processes(monkeypatch, 
         limits.check(workers=8, descriptors=0, folder=tmp_path, disk_bytes=0)
 
 
+LIMITED = """
+import os, psutil, resource
+os.geteuid = lambda: 1000
+def iterate(fields):
+    for one in psutil.Process().children():
+        one.info = one.as_dict(fields)
+        yield one
+psutil.process_iter = iterate
+def limit(of, real=resource.getrlimit):
+    return (int(os.environ["MOST"]),) * 2 if of == resource.RLIMIT_NPROC else real(of)
+resource.getrlimit, resource.setrlimit = limit, lambda *_: None
+"""
+
+
+@pytest.mark.serial
+def test_the_limit_on_processes_that_is_advised_is_enough(start, write, patched):
+    write(scenario(20))
+    (refused := start("out", env=patched(LIMITED) | {"MOST": "10"})).ends(2)
+    advised = refused.text.partition("ulimit -u ")[2].partition("`")[0]
+    start("out", env=patched(LIMITED) | {"MOST": advised}).ends(0)
+
+
 def test_a_thread_that_cannot_start_names_both_limits():
     words, status = diagnose(RuntimeError("can't start new thread"))
     assert (status, "ulimit -u" in words, "Traceback" in words) == (3, True, False)
