@@ -83,7 +83,7 @@ At a tick of 0.25 s and on a real disk, 128 hosts on a folder overloaded those c
 
 - Every host reads every entry, so its start, and the breaks and ends of the fleet, cost each host a request or two for each.
 - On the hosts' disks, a value that two voters of three have accepted is lost if both lose it. If one of those disks is old and not empty, nobody can tell.
-- A voter that has restarted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
+- A voter that has rebooted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
 - Three of the five voters lost at once leave no verdict, however large the fleet.
 - A repair reads a restarted host's whole copy of its logs once, in the background.
 - On NFS, an order may reach its owner only when the client forgets that the next entry was absent. No test has run on NFS, Lustre or Amazon's S3. The bucket's tests use MinIO.

@@ -112,7 +112,9 @@ class World:
             self.start(host)
 
     async def _live(self, process):
-        me, ledger = Voter(process.host, process.disk.id, process.id), Ledger()
+        disk, has_rebooted = process.disk, int(process.id, 16) % 2
+        disk.line = process.id if has_rebooted or not disk.line else disk.line
+        me, ledger = Voter(process.host, disk.id, process.id, disk.line), Ledger()
         if self.is_shared:
             store = SharedStore(process, self.values)
         else:

@@ -92,14 +92,15 @@ def vote(register: Register, request: Request) -> Register:
 def is_quorum(voters: list[Voter], answering: Mapping[str, Voter]) -> bool:
     """``answering`` has, by host, who has agreed there.
 
-    A host that has restarted may have an old copy of its disk, and cannot know. So it takes a
-    majority that have not restarted since they became voters, or else every host. Then a host with
-    a new disk is the operator's word that its old one is gone, and half of the disks must remain.
+    A host that has rebooted may have an old copy of its disk, and cannot know. So it takes a
+    majority that remember all their votes, or else every host. Then a host with a new disk is the
+    operator's word that its old one is gone, and half of the disks must remain.
     """
-    unbroken = sum(answering.get(voter.host) == voter for voter in voters)
+    present = [voter for voter in voters if voter.host in answering]
+    unbroken = sum(answering[voter.host].remembers(voter) for voter in present)
     if 2 * unbroken > len(voters):
         return True
-    if not all(voter.host in answering for voter in voters):
+    if present != voters:
         return False
     disks = sum(voter.disk in ("", answering[voter.host].disk) for voter in voters)
     return 2 * disks >= len(voters)

@@ -62,6 +62,12 @@ class Voter(Struct, frozen=True, array_like=True):
     host: str  # its place among the hosts, which another machine may take
     disk: str
     start: str  # it outlasts a writer that is fenced, so that the host keeps its vote
+    line: str = ""  # it shares this with the earlier starts whose votes its disk surely has
+
+    def remembers(self, earlier: "Voter") -> bool:
+        """Whether it surely has every vote that the other has given."""
+        same_line = (self.line or self.start) == (earlier.line or earlier.start)
+        return same_line and self.disk == earlier.disk
 
 
 class Store(ABC):

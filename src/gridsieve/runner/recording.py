@@ -175,6 +175,5 @@ def claim(
 
         beside |= plugins.attachments(scenario)
     shared = hosts is not None and hosts.may_use(out, {"scenario.toml", *beside})
-    if not shared:  # from here on it is a run's folder, however soon the run is killed
-        beside["run.json"] = RunInfo(engine=engine).encode()
+    beside["run.json"] = RunInfo(engine=engine).encode()  # however soon the run is killed
     return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)

@@ -337,3 +337,26 @@ def test_a_host_whose_log_has_lost_both_other_keepers_goes_on_as_a_new_writer(di
     wait_for(lambda: not any(first.refresh() or first.ledger.is_live(s.writer) for s in seats[1:3]))
     first.join()
     wait_for(lambda: first.confirmed)
+
+
+@pytest.mark.parametrize("disk", ["its own", "an old copy", "its own, after a reboot"])
+def test_with_one_of_three_lost_another_restarts_if_it_surely_has_its_votes(
+    disks, tmp_path, monkeypatch, disk
+):
+    monkeypatch.setattr("gridsieve.ledger.disk._MEMORY", memory := tmp_path / "memory")
+    memory.mkdir()
+    first, second, third = disks.begin()
+    disks.close(first)
+    shutil.copytree(second.folder, tmp_path / "old", ignore=shutil.ignore_patterns("spool"))
+    last = max(third.cut(b""), third.cut(b""))
+    wait_for(lambda: third.confirmed > last)
+    disks.close(second)
+    if "reboot" in disk:
+        shutil.rmtree(memory)
+    folder = tmp_path / "old" if "copy" in disk else second.folder
+    if disk == "its own":
+        (again,) = disks.join(disks.seat(1, folder=folder))
+        wait_for(lambda: again.duties() and again.confirmed)
+    else:
+        with pytest.raises(SimulatorError, match="it needs each of them"):
+            disks.seat(1, folder=folder, wait_s=BRIEF_S).join()

@@ -24,6 +24,10 @@ from gridsieve.system.channel import WrongSecret
 ROLL = "roll"
 _RETRY_S = 0.1
 _HELD_S = 1.0  # host 0 holds its answer to a call for so long, unless the run begins
+_WITHOUT_A_MAJORITY = (
+    ". They have a run without a verdict. After a reboot it needs each of them, on an empty disk "
+    "if need be. If you mean a new run, name a new --out"
+)
 _SHOWN = 8  # missing hosts
 
 
@@ -79,7 +83,7 @@ class Joining:
             return SimulatorError(f"roll call: {error}")
         text = f"{self.place} cannot be used: {self.contacts.explain(error)}"
         if self._has_begun.is_set() and isinstance(error, NoMajority):
-            text += ". They have a run without a verdict. If you mean a new run, name a new --out"
+            text += _WITHOUT_A_MAJORITY
         return SimulatorError(text)
 
     async def _find(self, member: Member, start: Callable[[Terms], Start]) -> None:

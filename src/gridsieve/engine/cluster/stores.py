@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Callable
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
 
@@ -82,9 +82,10 @@ async def open_store(
         own = _OwnStore(folder, ledger)
         return Opened(own, own, me, str(folder))
 
-    disk = exits.enter_context(closing(SqliteDisk(folder / REGISTERS)))
+    disk = SqliteDisk(folder / REGISTERS)
+    exits.callback(lambda: disk.close(for_good=ledger.verdict is not None or not ledger.entries))
     contacts.handlers |= Holdings(folder, disk).handlers()
-    me = Voter(me.host, disk.id, me.start)
+    me = Voter(me.host, disk.id, me.start, disk.line)
     everybody = [host_key(index) for index in range(len(hosts.names))]
     store = HostsStore(me, everybody, ledger, disk, contacts.votes)
     contacts.vote = store.answer

@@ -117,7 +117,8 @@ class Share(Thread):
         self._obey(configs, group)
         if (late := startup.start()) > first:
             recorder.add(LateStart(first, late))
-        host.started(startup.slowdown)
+        if not host.seat.duties():  # else its own cell says so, once that has written run.json
+            host.started(startup.slowdown)
         self._supervise(configs, group, startup)
 
     def _supervise(self, configs: Configs, group: ProcessGroup, startup: Startup) -> None:
