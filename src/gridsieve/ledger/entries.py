@@ -58,7 +58,6 @@ class Start(_Entry, frozen=True):
     terms: dict[str, str]  # what all hosts must agree on, such as digests of the user's files
     sizes: Annotated[list[Positive], Meta(max_length=100_000)]  # each island's controllers
     spread: Positive = 1  # the hosts that are to share an island
-    payload: bytes = b""
     voters: Voters = []
 
 

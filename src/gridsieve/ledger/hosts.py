@@ -32,7 +32,7 @@ from gridsieve.ledger.registers import (
     vote,
 )
 from gridsieve.ledger.state import KEEPERS, VOTERS, Ledger
-from gridsieve.ledger.store import LEDGER, KeepersGone, Name, NoMajority, Store, Voter
+from gridsieve.ledger.store import LEDGER, OWN_DISK_S, KeepersGone, Name, NoMajority, Store, Voter
 
 _FIRST = Name(LEDGER, 0)
 _BALLOTS = 8  # that one call tries against other proposers
@@ -205,7 +205,7 @@ class HostsStore(Store):
     async def _note(self, name: Name, chosen: Value) -> bytes:
         """Every host keeps the entries that it reads, so it has them before it can be a voter."""
         if name.series == LEDGER:
-            await self.answer(Copy(self._run(name), name, chosen))
+            await self._ask_own_disk(Copy(self._run(name), name, chosen))
         elif name.number >= self._newest.get(name.series, (0, []))[0]:
             self._newest[name.series] = name.number + 1, chosen.next_voters
         return chosen.data
@@ -217,9 +217,8 @@ class HostsStore(Store):
 
     async def _find(self, name: Name) -> Value | None:
         """On this disk, or else where it should be."""
-        own = (await self.answer(Read(self._run(name), name))).register
-        if own.chosen:
-            return own.value
+        if own := _chosen(await self._ask_own_disk(Read(self._run(name), name))):
+            return own
         if name.series != LEDGER:
             keepers = self._keepers(name.series)
             latest = self._newest.get(name.series, (0, []))[1]
@@ -230,6 +229,16 @@ class HostsStore(Store):
         if name.number > len(self._ledger):
             return await self._search(name)
         return await self._next_entry(name)
+
+    async def _ask_own_disk(self, request: Request) -> Replies:
+        """One that hangs is as a host that is silent, and must hold up no order."""
+        replies: Replies = {}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(OWN_DISK_S):
+                replies = await self._ask([self._me.host], request, bool)
+        if self._failure is not None:
+            raise self._failure
+        return replies
 
     async def _next_entry(self, name: Name) -> Value | None:
         """The hosts form a tree, so that the voters' work does not grow with the fleet."""

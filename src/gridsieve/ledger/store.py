@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from gridsieve.errors import InputError
 
 LEDGER: Final = "ledger"
+OWN_DISK_S: Final = 1.0  # a host waits so long for its own copy of an entry, which others have
 LARGEST_ENTRY: Final = 16 << 20
 LARGEST_SEGMENT: Final = 128 << 20
 _ID = "[0-9a-f]{16}"
@@ -50,8 +51,7 @@ class Name(Struct, frozen=True, array_like=True):
         return f"{self.series}/{self.number}"
 
     def check_size(self, size: int) -> None:
-        """Entry 0 may hold the user's files, and so be as large as a segment."""
-        limit = LARGEST_ENTRY if self.series == LEDGER and self.number else LARGEST_SEGMENT
+        limit = LARGEST_ENTRY if self.series == LEDGER else LARGEST_SEGMENT
         if size > limit:
             raise Damaged(f"{self} has {size} bytes, which is over the limit of {limit >> 20} MiB")
 

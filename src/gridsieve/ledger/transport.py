@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from msgspec import DecodeError, Struct, msgpack
 
-from gridsieve.ledger.registers import Reply, Request
+from gridsieve.ledger.registers import Read, Reply, Request
 from gridsieve.system.channel import ByteChannel, WrongSecret, within
 
 TIMEOUT_S = 3.0  # without a byte
@@ -39,7 +39,8 @@ class TcpNetwork:
         """A connection serves for as long as its host has the same ``name``."""
         self.troubles: dict[str, OSError] = {}  # by host: why its last answer did not come
         self._secret, self._locate, self._name = secret, locate, name
-        self._turns: dict[str, asyncio.Semaphore] = defaultdict(
+        # By host. Reads that a quorum has answered pile up at a slow one, so they queue apart.
+        self._turns: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_CONNECTIONS)
         )
         self._idle: dict[ByteChannel, tuple[str, float]] = {}  # its host's name, and since when
@@ -55,7 +56,8 @@ class TcpNetwork:
             self._idle.popitem()[0].close()
 
     async def _send(self, host: str, request: Request | Call, timeout_s: float) -> bytes:
-        await within(timeout_s, self._turns[host].acquire())
+        turns = self._turns[host, isinstance(request, Read)]
+        await within(timeout_s, turns.acquire())
         try:
             if channel := self._take_idle(host):
                 with suppress(ConnectionError):  # the host may have restarted since
@@ -65,7 +67,7 @@ class TcpNetwork:
             self.troubles[host] = error
             raise
         finally:
-            self._turns[host].release()
+            turns.release()
 
     def _take_idle(self, host: str) -> ByteChannel | None:
         newest, name = None, self._name(host)

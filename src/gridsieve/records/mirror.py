@@ -21,7 +21,7 @@ from msgspec import Struct, msgpack
 from gridsieve.errors import InputError, MachineError
 from gridsieve.ledger.entries import MAGIC, Segment, Tombstone, decode_entry, decode_segment, encode
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import LEDGER, Damaged, Name, Store, Voter
+from gridsieve.ledger.store import LEDGER, OWN_DISK_S, Damaged, Name, Store, Voter
 from gridsieve.records import log
 from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER
@@ -62,6 +62,7 @@ class Mirror(Store):
     def __init__(self, folder: Path, inner: Store | None) -> None:
         self._folder, self._inner = folder, inner
         self._lock = Lock()
+        self._copying: asyncio.Task[None] | None = None  # the newest entry
         self._entries: list[bytes] | None = None
         self._logs: dict[str, _WritersLog] = {}
         self._passed_on: dict[Path, int] = {}  # each file's size by then
@@ -70,7 +71,9 @@ class Mirror(Store):
         if self._inner is None:
             return await self._do(self._create, name, value)
         standing = await self._inner.create(name, value)
-        if standing == value or name.series == LEDGER:
+        if name.series == LEDGER:
+            await self._copy_entry(name, standing)
+        elif standing == value:
             await self._do(self._add, name, standing)
         return standing
 
@@ -79,7 +82,7 @@ class Mirror(Store):
             return await self._do(self._get, name)
         value = await self._inner.get(name)
         if value is not None and name.series == LEDGER:
-            await self._do(self._add, name, value)
+            await self._copy_entry(name, value)
         return value
 
     async def fetch(self, name: Name) -> bytes:
@@ -149,6 +152,19 @@ class Mirror(Store):
                 for name, value in await asyncio.to_thread(_thinned, path):
                     await self._inner.shrink(name, value)
                 self._passed_on[path] = size
+
+    async def _copy_entry(self, name: Name, value: bytes) -> None:
+        """In their order. A disk that hangs holds up no order, and its error is raised later."""
+
+        async def copy(earlier: asyncio.Task[None] | None) -> None:
+            if earlier is not None:
+                await earlier
+            await self._do(self._add, name, value)
+
+        task = self._copying = asyncio.create_task(copy(self._copying))
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        if (await asyncio.wait([task], timeout=OWN_DISK_S))[0]:
+            task.result()
 
     async def _do(self, work: Callable[P, T], *args: P.args, **keywords: P.kwargs) -> T:
         """An ``OSError`` would pass for that of a store which may answer again."""

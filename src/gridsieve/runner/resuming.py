@@ -9,6 +9,7 @@ from gridsieve.engine.cluster import parts, terms
 from gridsieve.engine.cluster.holdings import REGISTERS, SPOOL
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.errors import InputError
+from gridsieve.gathering.conclusion import Conclusion
 from gridsieve.plugins.hosts import rehearser
 from gridsieve.plugins.loading import START_S
 from gridsieve.plugins.plants import CustomModel
@@ -47,7 +48,9 @@ def is_finished(out: Path, hosts: Hosts) -> bool:
     ledger, info = read_ledger(out), saved_info(out)
     if hosts.is_alone or not ledger.entries:
         return True
-    return info is not None and (info.complete or bool(info.absent))
+    if info is None or info.complete or ledger.verdict is None:
+        return info is not None and info.complete
+    return bool(info.absent) or Conclusion.decode(ledger.verdict.payload).stands(out)
 
 
 def was_stood_in_for(out: Path, hosts: Hosts) -> bool:

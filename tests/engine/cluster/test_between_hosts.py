@@ -56,6 +56,12 @@ def slowly(*arguments):
         time.sleep(0.01)
     return update(*arguments)
 SqliteDisk._update = slowly
+from gridsieve.records.mirror import Mirror
+def slowly(*arguments, add=Mirror._add):
+    while os.path.exists("amiss"):
+        time.sleep(0.01)
+    return add(*arguments)
+Mirror._add = slowly
 """
 HUNG_LOG = """
 import asyncio

@@ -3,9 +3,10 @@
 import shlex
 
 import pytest
-from live_rigs import NAMES, Command, scenario
+from live_rigs import ENDLESS, NAMES, Command, scenario
 from machine_share import free_port
 
+from gridsieve.engine.live import operator
 from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
@@ -48,3 +49,22 @@ def test_the_hosts_take_no_tables_from_a_damaged_folder(run, added, lost):
     (run.out / lost).unlink()
     gather("--island", "isle-0").ends(0)
     assert run.rows("plant", node="isle-1/0") == before != []
+
+
+@pytest.mark.parametrize("options", [[], ["--no-tables"]])
+def test_a_host_stands_in_although_the_shared_folder_was_gathered_meanwhile(
+    part, start, write, options
+):
+    write("open_ended = true\n" + scenario(ENDLESS, islands=3))
+    first, second, third = (part(index, 3, "--wait", 4, out="shared") for index in range(3))
+    first.logs(20)
+    first.kill()
+    start("shared", *options, verb=["gather"]).ends(3)
+    gathered = first.manifest["rounds_run"]
+    second.says("takes over")
+    operator.stop(second.out)
+    for host in second, third:
+        host.ends(0)
+    assert second.summary["status"] == "held" and second.manifest["rounds_run"] > gathered
+    (again := part(0, 3, out="shared")).ends(2)
+    assert "never overwritten" in again.text

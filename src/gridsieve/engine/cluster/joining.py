@@ -114,7 +114,7 @@ class Joining:
             terms.HOSTS: ",".join(self.hosts.names),
         }
         self._is_in_it = True
-        await member.begin(await asyncio.to_thread(start, self.own | more))
+        await member.begin(start(self.own | more))
 
     async def _read_all(self, ledger: Ledger) -> None:
         """If an entry has been deleted, another in its place would begin a second history."""

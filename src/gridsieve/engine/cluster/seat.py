@@ -182,18 +182,14 @@ class Seat:
         except InputError as error:
             raise ConnectionError(str(error)) from None
 
-    def join(
-        self,
-        payload: Callable[[str], bytes] = lambda _: b"",
-        checks: Callable[[], None] = lambda: None,
-    ) -> None:
+    def join(self, checks: Callable[[], None] = lambda: None) -> None:
         """Begin the run, or go on with it as a new writer. One with a verdict is only read.
 
-        ``payload`` makes that of entry 0 from the run's id. ``checks`` may raise, to end the wait.
+        ``checks`` may raise, to end the wait.
         """
         if self._running is not None:
             self._running.close()
-        with closing(self.loop.start(self._join(payload))) as joining:
+        with closing(self.loop.start(self._join())) as joining:
             while not joining.is_done(_LOOK_S):
                 checks()
                 self.tend()
@@ -212,8 +208,10 @@ class Seat:
     def refuse(self, error: InputError) -> None:
         """Before it leaves. If this host was to begin the run, no host does."""
         if not (self.alone or self.has_run or self.is_refused) and self._is_founder():
-            with suppress(OSError, InputError):
-                self.tell(_REFUSAL, str(error).encode(errors="replace"))
+            why = str(error).encode(errors="replace")
+            note = self.member.note(_REFUSAL, lambda now: None if _REFUSAL in now.notes else why)
+            with suppress(OSError):
+                self.loop.run(note)
                 self.loop.run(self._parting.announce())
 
     def stand_by(self) -> int | None:
@@ -274,15 +272,6 @@ class Seat:
             return self.loop.run(self.member.order(id, make))
         except OSError as error:
             raise ConnectionError(self._on_loop(self.contacts.explain, error)) from None
-
-    def tell(self, topic: str, payload: bytes) -> None:
-        """Enter a note, unless this writer has entered the same."""
-
-        def unless_told(ledger: Ledger) -> bytes | None:
-            told = ((note.author, note.payload) for note in ledger.notes.get(topic, []))
-            return None if (self.writer, payload) in told else payload
-
-        self.loop.run(self.member.note(topic, unless_told))
 
     @contextmanager
     def starting_plug_ins(self) -> Iterator[None]:
@@ -363,10 +352,6 @@ class Seat:
             return length - 1
         return length
 
-    def is_ended(self, writer: str, length: int) -> bool:
-        """Whether the last of so many names is a tombstone."""
-        return self.loop.run(is_ended(self.store, writer, length))
-
     def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
         """It runs in a thread. What it raises is the caller's ``OSError``."""
         self.contacts.handlers[topic] = lambda body: asyncio.to_thread(handler, body)
@@ -425,7 +410,7 @@ class Seat:
             *(self.given_out, self.resumes, self.wait_s, remembered),
         )
 
-    async def _join(self, payload: Callable[[str], bytes]) -> None:
+    async def _join(self) -> None:
         self._joining = self._joining or await self._open()
         capacity = max(1, round(cgroups.cores() * CONTROLLERS_PER_CORE))
         settings = Settings(capacity, len(self.hosts.names), self.silence_s)
@@ -435,7 +420,7 @@ class Seat:
 
         def start(all_terms: terms.Terms) -> Start:
             sizes = [island.size for island in self._scenario.islands]
-            return Start(id, all_terms, sizes, self.spread, payload(id))
+            return Start(id, all_terms, sizes, self.spread)
 
         await self._joining.join(member, start, self._admit)
         self.member, self.contacts.writer = member, id

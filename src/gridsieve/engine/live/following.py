@@ -138,10 +138,7 @@ class Logs:
             return writer.end
         if self.is_own(writer):
             return self._seat.confirmed
-        seat = self._seat
-        length = seat.length(writer.id, known)
-        # The ledger here may have yet to hear of its fence.
-        return length - 1 if length > known and seat.is_ended(writer.id, length) else length
+        return self._seat.length(writer.id, known)
 
 
 def _room(rows: Rows, span: Span) -> int:
