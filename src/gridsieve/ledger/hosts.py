@@ -40,6 +40,7 @@ _BACKOFF_S = 0.01
 _COPIES = 4  # of one log's segments, that a repair asks for at once
 _FEW = 5  # hosts that are asked for an entry that its voters do not give
 _CHILDREN = 5  # that follow the ledger through one host
+_HEARD_S = 2.0  # an answer shows for so long that a host is there
 _HEARSAY_S = 1.5  # an older word that there is no new entry sends a host to the voters
 
 Replies = dict[str, Reply]  # by host
@@ -75,6 +76,7 @@ class HostsStore(Store):
         self._current_at = -math.inf  # when the voters last had no entry that this disk lacks
         self._parent: tuple[int, str | None] = 0, None  # as of so many entries
         self._failure: OSError | None = None  # of this host's disk
+        self._heard: dict[str, tuple[Voter, float]] = {}  # by host: who last answered, and when
         self._asking: set[asyncio.Task[None]] = set()
 
     async def answer(self, request: Request) -> Reply:
@@ -96,7 +98,7 @@ class HostsStore(Store):
     async def create(self, name: Name, value: bytes) -> bytes:
         name.check_size(len(value))
         voters = await self._voters(name)
-        own = Value(value, voters, [] if name.series == LEDGER else self._keepers(name.series))
+        own = Value(value, voters, [] if name.series == LEDGER else self._next(name, voters))
         is_own = name.series != LEDGER and self._ledger.writers[name.series].join.voter == self._me
         if is_first_try := is_own and name.number >= self._untried.get(name.series, 0):
             self._untried[name.series] = name.number + 1
@@ -175,6 +177,15 @@ class HostsStore(Store):
 
     def _keepers(self, log: str) -> list[Voter]:
         return self._ledger.keepers(self._ledger.writers[log].host)
+
+    def _next(self, name: Name, voters: list[Voter]) -> list[Voter]:
+        """A log moves to its keepers once enough of them answer. They may be dead, and unfenced."""
+        keepers = self._keepers(name.series)
+        heard = {host: voter for host, (voter, at) in self._heard.items() if _now() < at + _HEARD_S}
+        if keepers == voters or is_quorum(keepers, heard):
+            return keepers
+        self._send((one.host for one in keepers), Read(self._run(name), name))
+        return voters
 
     def _logs_to_keep(self) -> list[str]:
         if self._to_keep[0] != len(self._ledger):
@@ -362,6 +373,7 @@ class HostsStore(Store):
                     reply = await (
                         self.answer(request) if is_here else self._network.ask(host, request)
                     )
+                    self._heard[host] = reply.voter, _now()
             finally:
                 # Two names may lead to one machine, which must not vote twice.
                 deliver((host, reply if reply and reply.voter.host == host else None))
