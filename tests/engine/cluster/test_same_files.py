@@ -96,7 +96,6 @@ def test_a_host_that_reads_other_data_from_a_named_folder_cannot_rejoin(
     use("1")
     first, second = (part(index, 2, *FOLDER) for index in range(2))
     first.reach(20)
-    wait_for(lambda: has_entered_an_output(first))
     second.kill(first)
     use("2")
     if is_new:
@@ -192,27 +191,38 @@ class Mine(Screened):
             open("log.txt", "ab", 0).write(b"more")
         return super().steer(own, message)
 """
+DIES_BEFORE_IT_TELLS = """
+import asyncio
+from gridsieve.engine.cluster.inputs import Inputs
+Inputs.keep_telling = lambda *_: asyncio.sleep(0)
+"""
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
 
 
 @pytest.mark.parametrize(
-    ("opening", "out"),
+    ("opening", "out", "is_untold"),
     [
-        ('open("log.txt", "a")', None),
-        ('open("log.txt", "w").close()', "empty"),
-        ("None", None),
-        ("None", "empty"),
+        ('open("log.txt", "a")', None, False),
+        ('open("log.txt", "w").close()', "empty", False),
+        ("None", None, True),
+        ("None", "empty", False),
+        pytest.param("None", "empty", True, marks=LATE),
     ],
-    ids=["held", "emptied", "late", "late and no disk"],
+    ids=["held", "emptied", "late", "late and no disk", "and lost at once"],
 )
-def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
+def test_the_log_of_an_earlier_run_bars_no_rejoin(
+    part, write, tmp_path, patched, opening, out, is_untold
+):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     (tmp_path / "mine.py").write_text(LOGGER.format(opening))
     (tmp_path / "log.txt").write_text("earlier")
     options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
-    first, second = (part(index, 2, *options) for index in range(2))
+    env = patched(DIES_BEFORE_IT_TELLS) if is_untold else None
+    first, second = part(0, 2, *options), part(1, 2, *options, env=env)
     first.reach(20)
     wait_for(lambda: "more" in (tmp_path / "log.txt").read_text())
-    wait_for(lambda: has_entered_an_output(first))
+    if opening == "None" and out and not is_untold:  # else it is the open bug
+        wait_for(lambda: has_entered_an_output(first))
     second.kill(first)
     again = part(1, 2, *options, out=out or second.out.name)
     wait_for(lambda: "started" in again.text or again.process.poll() is not None)

@@ -6,7 +6,8 @@ that the ledger lacks as it finds them. The first of a file stands, unless any h
 
 import asyncio
 import os
-from collections.abc import Iterator
+import time
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from threading import Lock
 
@@ -19,7 +20,8 @@ from gridsieve.plugins.copy import MISSING, OUTPUT, Copy, digest_of
 from gridsieve.plugins.named import Role
 
 _TOPIC = "inputs"
-_LOOK_S, _OUTPUTS_S = 0.1, 1.0
+_LOOK_S = 0.1
+_TELLING_S = 2.0  # for another host to enter an output
 
 Digests = dict[str, str]  # by a file's name
 
@@ -39,15 +41,27 @@ class Inputs:
         finally:
             self._count_start(-1)
 
-    def admit(self, ledger: Ledger) -> None:
-        """Before any plug-in has started here: compare also the files that one would find."""
-        entered, own = _entered(ledger), self._copy.digests()
+    async def admit(self, ledger: Ledger, read: Callable[[], Awaitable[None]]) -> None:
+        """Before any plug-in has started here. A file that differs may yet be told as an output.
+
+        Another host may need this one's vote for that.
+        """
+        deadline = time.monotonic() + _TELLING_S
+        while name := await asyncio.to_thread(self._differing_at_hand, _entered(ledger)):
+            if time.monotonic() > deadline:
+                raise _refusal(name)
+            await asyncio.sleep(_LOOK_S)
+            with suppress(OSError):
+                await read()
+
+    def _differing_at_hand(self, entered: Digests) -> str | None:
+        """It compares also the files that a plug-in would find."""
+        own = self._copy.digests()
         for name in entered.keys() - own.keys():
             found = {digest_of(os.path.join(home, name)) for home in self._copy.homes} - {MISSING}
             if len(found) == 1:
                 own[name] = found.pop()
-        if differing := _differing(own, entered, MISSING):
-            raise _refusal(differing)
+        return _differing(own, entered, MISSING)
 
     async def settle(self, member: Member, wait_s: float, *, is_founder: bool) -> None:
         """Once plug-ins have started. A file that the founders lacked may have been made since."""
@@ -68,7 +82,7 @@ class Inputs:
         """Of the files that plug-ins first write in a later round."""
         told = 0
         while True:
-            await asyncio.sleep(_OUTPUTS_S)
+            await asyncio.sleep(_LOOK_S)
             count = await asyncio.to_thread(self._copy.count_outputs)
             if count > told and member.id in _tellers(member.ledger):
                 own = await asyncio.to_thread(self._copy.digests)

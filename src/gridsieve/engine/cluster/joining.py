@@ -52,7 +52,7 @@ class Joining:
     _has_begun: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def join(
-        self, member: Member, start: Callable[[Terms], Start], admit: Callable[[], None]
+        self, member: Member, start: Callable[[Terms], Start], admit: Callable[[], Awaitable[None]]
     ) -> None:
         """``admit`` may refuse this host, before the run has heard of it."""
         self.contacts.handlers[ROLL] = self._take_call
@@ -60,7 +60,7 @@ class Joining:
         self._has_begun.set()
         self.is_calling_roll = False
         self._require_terms(member)
-        admit()
+        await admit()
         await self._insist(member.enroll)
         self._is_in_it = True
 

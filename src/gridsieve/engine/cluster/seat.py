@@ -427,12 +427,12 @@ class Seat:
         if self.contacts.joined_at is None and id in self._ledger.writers:
             self.contacts.joined_at = self._ledger.writers[id].joined
 
-    def _admit(self) -> None:
+    async def _admit(self) -> None:
         if self._ledger.verdict is not None:
             return
         self._require_not_replaced()
         if self._inputs is not None and _has_placed(self._ledger.entries):
-            self._inputs.admit(self._ledger)
+            await self._inputs.admit(self._ledger, self._read)
 
     def _require_not_replaced(self) -> None:
         """Of two machines under one index, the one that came later stays."""
