@@ -12,6 +12,7 @@ Its own four calls are under 1 µs of a round. The rest was ours. [Watching a us
 | The walk that finds what to prefetch stopped at a class of the user's, and so missed the law's state. | It follows any `Policy`. |
 
 The parts were not timed apart. On a busy Zen 5, a virtual squall of 202 went from 2.4 times the built-in policy to 1.6, and islands of 16 at rest cost 1.2 times after it, in one run each.
+On an idle one, a squall of 500 cost 1.13, 1.55 and 1.25 times, against 1.90, 1.70 and 1.48 at `a3b90305`.
 The rows, notes, stores and datagrams of fuzzed runs stayed the same, bit for bit, also under policies that keep messages at random and record their values later.
 
 ## Options

@@ -17,7 +17,8 @@ A family cannot grow unless some process starts, so the second change sees all t
 | strict time, beside programs that start some all the time | 110 | 200 |
 
 **So a busy machine keeps the old cost of the search.** In strict time each fork server also wakes for each phase, twice if it has over a millisecond to wait.
-On an idle machine, 500 controllers on 16 cores in strict time went from 291–309 µs to 181–218, which is still 1.8 times the built-in policy. **The target of 1.3 is missed there.**
+On an idle machine, in three runs in turn with `a3b90305`, 500 controllers on 16 cores went from 258–302 µs to 126–138 where time waits: 1.35, 1.46 and 1.20 times the built-in policy.
+In strict time they went from 291–309 µs to 181–218, which is still 1.8 times the built-in policy. **The target of 1.3 is missed there.**
 The fork servers had two thirds of the excess in a profile of 202. One look for several phases would save most of their wakes, and was not tried.
 
 ## Not built
