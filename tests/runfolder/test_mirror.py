@@ -3,6 +3,9 @@
 import asyncio
 import errno
 import os
+import tracemalloc
+from contextlib import nullcontext
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -17,6 +20,7 @@ from gridsieve.ledger.store import LEDGER, Damaged, Name, Voter
 from gridsieve.records import log
 from gridsieve.records.mirror import Mirror, read_ledger
 from gridsieve.records.payload import Payload
+from gridsieve.records.segment import Segment, SegmentKey
 
 FRAMES = [log.encode(RUN, one) for one in life(pair(rounds=1000), 0, range(1000))]
 ENTRIES = [
@@ -121,3 +125,41 @@ def test_a_failed_disk_does_not_pass_for_a_store_that_may_answer_again(tmp_path,
     monkeypatch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
     with pytest.raises(MachineError, match=r"\.log: Input/output error"):
         create(Mirror(tmp_path, None), segment(0))
+
+
+@pytest.mark.parametrize("where", ["here", "in the store"])
+def test_a_segment_that_has_rotted_is_fetched_again_and_holds_up_no_other(tmp_path, where):
+    store, ledger, own = FolderStore(tmp_path / "store"), Ledger(), tmp_path / "own"
+    for one in ENTRIES:
+        ledger.apply(one)
+    create(Mirror(own, store) if where == "here" else store, entry(0), *map(segment, range(20)))
+    if where == "here":
+        rotten = log.index([own])[SegmentKey(0, 0, 4)]
+        flip(rotten.path, rotten.offset + rotten.size - 4)
+    else:
+        files = filter(Path.is_file, tmp_path.rglob("*"))
+        (path,) = (one for one in files if one.read_bytes() == segment(4)[1])
+        flip(path, 100)
+    with nullcontext() if where == "here" else pytest.raises(Damaged):
+        asyncio.run(Mirror(own, store).fetch_spans(ledger))
+    assert sorted(logged(own)) == [one for one in range(20) if one != 4 or where == "here"]
+
+
+def test_an_hours_segments_take_about_a_megabyte_of_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fdatasync", int)
+    hour = []
+    for number in range(4 * 3600):
+        payload = Payload([log.encode(RUN, Segment(SegmentKey(0, 0, number)))]).encode()
+        name = Name(RUN, number)
+        hour.append((name, entries.encode(name, entries.Segment([], payload))))
+
+    async def keep(mirror, named):
+        for one in named:
+            assert await mirror.create(*one) == one[1]
+        return tracemalloc.get_traced_memory()[1]
+
+    for named in hour, hour[-1:]:  # as they are written, and after a restart
+        tracemalloc.start()
+        most = asyncio.run(keep(Mirror(tmp_path, None), named))
+        tracemalloc.stop()
+        assert most < 1.25e6

@@ -133,8 +133,11 @@ class Mirror(Store):
                     for name, value in zip(batch, values, strict=True):
                         if isinstance(value, BaseException):
                             errors.append(value)
-                        else:
+                            continue
+                        try:
                             await self._do(self._add, name, value)
+                        except Damaged as error:
+                            errors.append(error)
                     if all(isinstance(value, BaseException) for value in values):
                         return
 

@@ -1,12 +1,19 @@
-"""`gather --hosts` adds the long tables that a run has left with its hosts."""
+"""`gather` fetches what a run has left with its hosts, or in its store."""
 
+import asyncio
 import shlex
+from pathlib import Path
 
 import pytest
+from gather_rigs import flip
 from live_rigs import ENDLESS, NAMES, Command, scenario
 from machine_share import free_port
 
 from gridsieve.engine.live import operator
+from gridsieve.ledger.folder import FolderStore
+from gridsieve.ledger.member import read
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Name
 from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
@@ -68,3 +75,19 @@ def test_a_host_stands_in_although_the_shared_folder_was_gathered_meanwhile(
     assert second.summary["status"] == "held" and second.manifest["rounds_run"] > gathered
     (again := part(0, 3, out="shared")).ends(2)
     assert "never overwritten" in again.text
+
+
+def test_a_segment_that_has_rotted_in_a_store_costs_only_its_own_rounds(start, write, tmp_path):
+    write(scenario(150))
+    start("out", "--store", "store").ends(0)
+    store = FolderStore(tmp_path / "store")
+    asyncio.run(read(store, ledger := Ledger()))
+    (span,) = ledger.islands[0].spans
+    value = asyncio.run(store.fetch(Name(span.writer, span.end // 2)))
+    files = filter(Path.is_file, tmp_path.glob("store/**/*"))
+    (rotten,) = (path for path in files if path.read_bytes() == value)
+    flip(rotten, 100)
+    (gathered := start("new", "--store", "store", verb=["gather"])).ends(3)
+    assert "not all logs could be fetched" in gathered.text
+    assert 149 in gathered.rounds_of("isle-0/0")
+    assert "no log here has all of those rows" in str(gathered.reasons)

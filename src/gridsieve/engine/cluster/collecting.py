@@ -27,7 +27,7 @@ from gridsieve.ledger.log import read_segment
 from gridsieve.ledger.member import read
 from gridsieve.ledger.salvage import Held, Salvage
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Name, Store
+from gridsieve.ledger.store import Damaged, Name, Store
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mirror import Mirror, read_ledger
@@ -63,7 +63,7 @@ class Found(NamedTuple):
         """Whatever the folders ``beside`` it lack too. The caller holds the folder."""
         try:
             self.loop.run(Mirror(folder, self.store).fetch_spans(self.ledger, islands, beside))
-        except OSError as error:
+        except (OSError, Damaged) as error:
             note(f"not all logs could be fetched: {error}")
 
 
