@@ -50,6 +50,7 @@ A run that is not whole still fetches all logs, since they stay beside its table
 | A flipped bit in an entry's length passed for a torn end of the ledger. | An end is torn only if no entry follows it. |
 | An island was called complete before the ledger had its `End`. | `complete` comes from the ledger. |
 | `gather` rewrote a killed run's stores, which differed only in blank pages at their ends. | It leaves them. |
+| A folder that was sealed without fetching the logs lacked `code.zip` in its manifest. | It takes the files from the first island's log. |
 | `gather` took another run's stores. | They must be of this run. |
 
 ## Checks
@@ -57,4 +58,6 @@ A run that is not whole still fetches all logs, since they stay beside its table
 - Five real runs of 0.4.1 on three hosts had kills, rejoins, injections, `--spread` and `--no-tables`. Their ungathered logs give the same tables, faults and stores as with 0.4.1, but for this release's mends to the judge and to a joining node's `sent_*`.
 - 28 drawn live runs on one or three hosts had kills, freezes, notices, wiped disks, restarts and resumes, on the hosts' disks and on `--store`. Each verdict equalled `verify`'s, and none had to be judged again.
   Seven were inconclusive. All of those had `--spread`, and an event that fell on a lost helper's nodes before it was given up.
+- With the owners making the tables, 22 more runs gave the same. In one, with `--spread`, an owner that was frozen for 7 s skipped the rounds that its helpers had run without a plant. It no longer skips any.
+- In 130 fuzzed runs, the judge that follows a log gave `verify`'s verdict, also from its checkpoints. In 24 longer ones, of which five were thinned, thinning changed no promise.
 - An earlier batch of 21 had `--wait 4` on overloaded cores. Ten of those never got through the roll call, and the other verdicts equalled `verify`'s.
