@@ -114,6 +114,20 @@ def test_a_host_0_that_restarts_downloads_only_the_end_of_a_silent_hosts_log(hos
     again.progress.injected.assert_called_once_with(TRIP)
 
 
+def test_a_host_may_join_while_a_guest_looks_whom_to_follow(hosts):
+    first, second, _ = hosts
+    joining = [3]
+
+    def helping():
+        while joining:
+            first.fleet.join(joining.pop())
+        return {}
+
+    second.helping = helping
+    second.log(1, 100, isolation(90))
+    assert second.told(Isolated) == [isolation(90)] and not joining
+
+
 def test_host_0_tells_which_hosts_are_gone_and_which_are_back(hosts, monkeypatch):
     monkeypatch.setattr(news, "SILENT_S", 3600.0)
     first, second, _ = hosts

@@ -188,7 +188,7 @@ class Follower:
         Another host is asked only as often as it has a segment, unless the ``wait_s`` is None.
         """
         self._idle_s = max(_IDLE_S, _READING_S * sum(1 for _ in ledger.live()))
-        for writer in ledger.writers.values():
+        for writer in list(ledger.writers.values()):  # to ask the seat brings it up to date
             if writer.id in self._followed or self._wants(writer):
                 own = self._followed.setdefault(writer.id, _Log())
                 if (
