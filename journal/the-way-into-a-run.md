@@ -45,6 +45,10 @@ So the guess was only a part of it. The main cause was a loop: slow hosts look s
 
 Those cores were full throughout, so the times say little about real machines. A fleet that joins for longer than the wait has its islands placed without the last few hosts. The five voters have a connection from each host for 40 s after the start and the end. Every host reads every entry, which is most of the start's cost. Reading many in one request is the next thing to try.
 
+## The simulation, after these changes
+
+Seeds 300,000 to 307,999 broke no invariant. Half of the restarts now keep their votes. All runs got a verdict but 25 of the 539 that lost several disks. Islands were lost in 6 of those, and in 1 of the 2,068 rough runs. The simulation has neither the roll call nor the hand-over, which only tests of real seats cover.
+
 ## Not done
 
 - Hosts' disks hold each log three times in SQLite, and once more on its owner. The cost of that in writes was not measured under a large fleet.

@@ -179,8 +179,9 @@ class Joining:
         if not (self.hosts.is_guest or self.remembered or self.resumes):  # it may mean a new run
             ours[terms.HOSTS] = ",".join(self.hosts.names)
         if other := terms.difference(ours, start.terms):
+            remedy = "--resume" if other.endswith(terms.HOSTS) else "what it began with"
             raise InputError(
-                f"the run in {self.place} has {other}. To go on with it, give what it began with. "
+                f"the run in {self.place} has {other}. To go on with it, give {remedy}. "
                 "A new run needs a place of its own"
             )
         is_unasked = not (self.hosts.is_guest or self.remembered or self.resumes or self._is_in_it)
