@@ -28,7 +28,7 @@ So crews have 4 to 7 hosts if every host owns an island. Three quarters of the l
 | Its controllers join the running cell on another host. | Every neighbor must learn a new port, the plant links must be made anew, and the judge needs a node's home by round. |
 | **Its controllers stay down until the ledger gives it up. The owner then releases the islands, and a new crew takes them.** | Chosen. The crash is as real as before, and the rest is the one takeover that exists anyway. The price is that the island's other controllers restart too, in no grid time. |
 
-An event that finds all its nodes down with a helper runs late, [like one in a gap](restoring-an-island.md#on-its-own-disk). Without that, 3 of the first 14 random runs with faults were inconclusive for a crash or a pause that never happened. With it, all 29 of 30 such runs that left a verdict held, as `verify` did. The script had wiped the other's folder after its end.
+An event that finds all its nodes down with a helper runs late, [like one in a gap](restoring-an-island.md#on-its-own-disk). Without that, 3 of the first 14 random runs with faults were inconclusive for a crash or a pause that never happened. With it, all 29 of 30 such runs that left a verdict held, as `verify` did. The script had wiped the other's folder after its end. With a brief event every second as well, 5 of 21 were inconclusive and none was wrong: three hijacks were reinstated while their node was down, and two events fell on a frozen helper or one that stayed down to the end.
 
 The choice removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
 

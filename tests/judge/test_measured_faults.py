@@ -260,7 +260,7 @@ def test_a_new_epoch_says_which_stores_are_damaged(run):
     state = IslandState(0, scenario.islands[0])
     state.replace(6, bytes(data))
     state.replace(7, run.store("isle/7").read_bytes())
-    seen = restoring._found(scenario, state, 100)
+    seen = restoring.found(scenario, [state], 100)
     assert [one.node for one in ByKind(seen)[StoreFound] if one.damaged] == ["isle/6"]
 
 
