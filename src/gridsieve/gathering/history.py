@@ -20,7 +20,15 @@ from gridsieve.records import paces
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.history import History, Life, Track, bridged, last_moments, with_its_end
 from gridsieve.records.info import Cell, Epoch, Gone, Pace
-from gridsieve.records.observations import Behind, ByKind, Observation, OrderPosted, OrdersRead
+from gridsieve.records.observations import (
+    Behind,
+    ByKind,
+    Finished,
+    Observation,
+    OrderPosted,
+    OrdersRead,
+    Unfinished,
+)
 from gridsieve.records.segment import Ending, Host, KeySpan, Segment, SegmentKey, Start, StreamId
 from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER
@@ -253,7 +261,11 @@ class _Reader:
             life.holes = [
                 (max(first, min(a, cut)), max(first, min(b, cut))) for a, b in stream.holes
             ]
-            life.observations = [seen for seen in stream.observations if seen.round < cut]
+            life.observations = [  # a round that hangs never counts, and may not hang again
+                seen
+                for seen in stream.observations
+                if seen.round < cut or isinstance(seen, Unfinished | Finished)
+            ]
             life.paces = [pace for pace in stream.paces if pace.round < cut]
             life.cpu_seconds = stream.cpu_seconds
         return life
