@@ -364,7 +364,8 @@ def _with_advice(error: BaseException, folder: Path) -> BaseException:
     if (folder / manifest.FILE_NAME).exists() and not absent.is_behind(folder, parts):
         error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
     elif manifest.can_be_gathered(folder):
-        error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")
+        gather = terminal.command_line("gather", folder)
+        error.add_note(f"To give the run up, and judge what was recorded: {gather}")
         if isinstance(error, OSError):
             elsewhere = terminal.command_line("gather", "NEW_DIR", folder)
             error.add_note(f"Or, to write the tables on another disk: {elsewhere}")
