@@ -338,6 +338,25 @@ def test_a_resume_replays_with_what_was_stored_in_lost_rounds(start, write, tmp_
     assert first < 50 < until < 200 and again.first_difference is None
 
 
+DIES_AT_ITS_END = """
+import os
+from gridsieve.engine.live.cell import Cell
+def finish(self, end):
+    last = self._send(self._recorder.close(self._rounds, "released"), "running")
+    self._until(lambda: self._seat.confirmed > last)
+    os.killpg(0, 9)
+Cell._finish = finish
+"""
+
+
+def test_a_run_whose_last_epoch_has_no_round_replays_with_its_own_keys(start, write, patched):
+    write(scenario(60))
+    start("out", "--resume", env=patched(DIES_AT_ITS_END)).ends(-9)
+    (run := start("out", "--resume")).ends(0)
+    again = replayed(run.out)
+    assert again.identical and again.changed == []
+
+
 def test_a_budget_ends_the_tape_and_the_replay_names_the_rest(monkeypatch, tmp_path):
     monkeypatch.setattr(sizes, "_TAPE_SHARE", 50.5 * 3 * 4 / 1e7)
     text = "disk_budget_gb = 0.01\n" + scenario(220)

@@ -79,6 +79,7 @@ class Cell(Thread):
         first = self._rounds = restored.first
         self._start = self._start_record(first)
         self._recorder = Recorder(part, restored.states, first, self._start)
+        self._recorder.key_seed = part.key("keys")  # even an epoch without a round may be the last
         self._recorder.add(*restored.found)
         dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)
@@ -125,7 +126,7 @@ class Cell(Thread):
             # A class has all that its caller holds, and some of that is bound to its thread.
             is_forked = plugins.needs_fork(part.scenario)
             group = host.errands.ask(spawn, self._check) if is_forked else spawn()
-            start.keys, recorder.key_seed = configs.public_keys(), configs.key_seed
+            start.keys = configs.public_keys()
             startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._until(crew.is_ready, self._check_start)
         self._announce()

@@ -51,7 +51,8 @@ class Confirmed(msgspec.Struct):
         if self.begins > self.event.at:
             lines += f"\nIt was saved too late for that, and begins by round {self.begins}."
         if hosts := ", ".join(map(str, self.silent)):
-            lines += f"\nIt may begin late on the islands of the hosts that did not answer: {hosts}"
+            lines += "\nIt may begin late, or not before the run ends, on the islands of the hosts "
+            lines += f"that did not answer: {hosts}"
         return lines
 
 
