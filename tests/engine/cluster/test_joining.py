@@ -360,3 +360,21 @@ def test_with_one_of_three_lost_another_restarts_if_it_surely_has_its_votes(
     else:
         with pytest.raises(SimulatorError, match="it needs each of them"):
             disks.seat(1, folder=folder, wait_s=BRIEF_S).join()
+
+
+def test_an_alias_leads_the_others_to_a_replacement(disks, tmp_path):
+    """In place of ssh, a script tells the alias."""
+    (alias := tmp_path / "alias").write_text(f"hostname {NAMES[1]}")
+    (tmp_path / "ssh.sh").write_text(f"cat {alias}")
+    options = {"names": [NAMES[0], "far.invalid", NAMES[2]], "ssh": f"sh {tmp_path}/ssh.sh"}
+    first, old, _ = disks.join(*(disks.seat(index, **options) for index in range(3)))
+    disks.close(old)
+    alias.write_text("hostname 127.0.0.9")
+    (new,) = disks.join(disks.seat(1, **options))
+    new.serve("greeting", bytes.upper)
+
+    def greet():
+        with suppress(OSError):
+            return first.call(new.writer, "greeting", b"hello")
+
+    assert wait_for(greet, 20) == b"HELLO" and first.address_of(new.writer) == "127.0.0.9"

@@ -2,7 +2,9 @@
 
 import asyncio
 import errno
+import math
 import socket
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, closing, suppress
 
@@ -18,6 +20,8 @@ from gridsieve.ledger.transport import Call, TcpNetwork
 PING = "ping"  # the topic that every host serves
 
 YES, NO = b"yes", b""
+
+_ALIAS_S = 2.0  # between two questions to ssh, each of which starts a process
 
 Handler = Callable[[bytes], Awaitable[bytes]]
 
@@ -38,6 +42,7 @@ class Contacts:
         self.votes, self.calls = (
             TcpNetwork(secret, self._locate, self._start_of) for _ in range(2)
         )
+        self._asked_at: dict[str, float] = {}  # by name
         self._hosts, self._secret, self._ledger = hosts, secret, ledger
 
     async def listen(self, exits: AsyncExitStack, address: str) -> None:
@@ -116,8 +121,11 @@ class Contacts:
         """Anew for each connection, since a name may lead to a replacement by now."""
         if not (name := self.name_of(int(host))):
             raise ConnectionError("it is not among --hosts")
+        now, look_up = time.monotonic(), self._hosts.look_up
+        if now > self._asked_at.get(name, -math.inf) + _ALIAS_S:
+            self._asked_at[name], look_up = now, self._hosts.current_address_of
         try:
-            return await asyncio.to_thread(self._hosts.look_up, name), self._hosts.port
+            return await asyncio.to_thread(look_up, name), self._hosts.port
         except InputError as error:
             raise ConnectionError(str(error)) from None
 

@@ -117,12 +117,12 @@ class Hosts:
         self.aliases[name] = self._ask_ssh(name)
         return self.look_up(name)
 
-    def current_address_of(self, index: int) -> str:
+    def current_address_of(self, listed: str) -> str:
         """An alias may lead to a replacement by now."""
-        name = self.names[index].rpartition("@")[2]
+        name = listed.rpartition("@")[2]
         if name in self.aliases and (target := self._ask_ssh(name)) != name:
             self.aliases[name] = target
-        return self.address_of(index)
+        return self.look_up(name)
 
     def _ask_ssh(self, name: str) -> str:
         """The ``HostName`` that ssh would connect to. ``-G`` only reads its configuration."""

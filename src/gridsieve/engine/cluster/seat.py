@@ -178,7 +178,7 @@ class Seat:
         if index == self.index:
             return self.address
         try:
-            return self.hosts.look_up(self._on_loop(self.contacts.name_of, index))
+            return self.hosts.current_address_of(self._on_loop(self.contacts.name_of, index))
         except InputError as error:
             raise ConnectionError(str(error)) from None
 

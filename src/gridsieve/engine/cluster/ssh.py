@@ -177,7 +177,7 @@ class Remotes:
                 remote.hang_up()
                 remote.end(0.0)
                 with suppress(InputError):  # it may be a replacement by now
-                    self._config.hosts.current_address_of(host)
+                    self._config.hosts.current_address_of(self._config.hosts.names[host])
                 del self._told
             self._remotes[host] = _Remote(self._config, self._told, host, self._addresses[host])
 
