@@ -95,6 +95,20 @@ def test_a_roll_call_lasts_while_processes_keep_answering(start, write, patched)
     run.ends(0)
 
 
+SLOW_TO_LOAD = """
+import time
+if b"forkserver" in open("/proc/self/cmdline", "rb").read():
+    end = time.monotonic() + 5
+    while time.monotonic() < end:
+        pass
+"""
+
+
+def test_and_while_the_fork_server_loads_its_code(start, write, patched):
+    write(scenario(20))
+    start("out", "--wait", 4, env=patched(SLOW_TO_LOAD)).ends(0)
+
+
 def test_it_ends_once_none_has_for_the_wait(start, write, patched):
     write(scenario(20))
     run = start("out", "--wait", 1, env=patched(SLOW_BIRTH.format("600 * (birth.worker == 1)")))

@@ -11,7 +11,7 @@ from gridsieve.engine.live.costs import Costs
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes.status import DONE, FORKED, STAGE, WARM
+from gridsieve.engine.live.processes.status import FORKED, WARM
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.errors import MachineError, SimulatorError
 from gridsieve.records.observations import Failed
@@ -126,7 +126,7 @@ class Startup:
             self._check()
             self._check_workers()
             looked, now = now, time.monotonic()
-            before, reached = reached, sum(group.pages.column(STAGE) + group.pages.column(DONE))
+            before, reached = reached, group.headway()
             waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
             if waited_s > wait_s:
                 more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
