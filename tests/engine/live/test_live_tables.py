@@ -1,5 +1,7 @@
 """After the verdict, each island's long tables are made on the host that has its rows."""
 
+import re
+
 import pytest
 from live_rigs import hijack, scenario
 
@@ -15,7 +17,8 @@ from gridsieve.runner import tables
 make, read, take = absent.make_tables, tables._Maker.read, tables._take
 
 def make_tables(folder, planned, wanted, *more):
-    print("making", sorted(wanted), file=sys.stderr, flush=True)
+    for number in wanted:
+        print("making", planned.islands[number].name, file=sys.stderr, flush=True)
     shutil.copytree(folder / "records", f"kept-{{folder.name}}/records", dirs_exist_ok=True)
     if "host2" in sys.argv:
         {mishap}
@@ -55,10 +58,9 @@ def test_tables_come_from_their_owners_and_are_those_of_gather(
     for host in hosts[: 2 if dies else 3]:
         host.ends(0)
     run = hosts[0]
-    owned = [[int(one["islands"][0].rpartition("-")[2])] for one in run.manifest["hosts"]]
-    assert all(f"making {own}" in host.text for own, host in zip(owned, hosts, strict=True))
-    assert f"making {owned[1]}" not in run.text
-    assert (f"making {owned[2]}" in run.text) == (mishap != "none")
+    first, second, third = (one["islands"] for one in run.manifest["hosts"])
+    made = [sorted(re.findall(r"making (isle-\d)", host.text)) for host in hosts]
+    assert made == [first if mishap == "none" else sorted(first + third), second, third]
 
     again = tmp_path / "again"
     again.mkdir()
