@@ -47,7 +47,7 @@ The first 170 runs followed the code as it was mended, in six batches. The last 
 | Runs that passed every check | 107 | 47 |
 | Second kills aimed at a takeover; freezes of about `--wait` or more; first hosts killed at the verdict | 37; 20; 37 | 12; 3; 12 |
 | Events; confirmed orders | 3,106; 800 | 1,694; 240 |
-| Confirmed orders that never ran, where that is promised | 3 | 0 |
+| Confirmed orders that never ran, where that is promised | 4 | 0 |
 | Flawed islands; those that were not broken | 38; 0 | 9; 0 |
 | Sound islands that were broken | 1 | 0 |
 | Lines of isolations in feeds; of breaks | 4,079; 611 | 1,370; 93 |
@@ -56,12 +56,14 @@ The first 170 runs followed the code as it was mended, in six batches. The last 
 | Seconds from notice to exit: median, worst | 1.6, 4.5 | 1.1, 3.6 |
 | Seconds from a kill until another host starts a cell: median, worst | 8.8, 10.8 | 8.8, 9.4 |
 
-No shown isolation or break was lost where that is promised. Of the 63 early runs that failed a check, 33 met the missing `code.zip` and 11 the lost vote, both below.
+No shown isolation or break was lost where that is promised. Of the 63 early runs that failed a check, 33 met the missing `code.zip` and 11 the lost vote, both below. The first kept `verify` and `replay` from being compared in those runs, and in two of the second the driver ended before its checks did.
 
 Four of the last 51 failed a check. One was a gathered run whose replay differed. In two, the driver's cut of all hosts also cut each from its own address, so that brief hijacks reached nobody, and the verdict was rightly inconclusive.
 In the fourth, a host 0 came back without `--resume` and with another `--out`, and was refused as the manual says. Three more runs lost two of four disks at once. All three were inconclusive, which is allowed.
 
 ## Findings
+
+*Mended* means that a mend landed and that the bug did not show in later runs. A seed does not fix the timing, so none of these seeds was run again.
 
 | found | seed | outcome |
 |---|---|---|
