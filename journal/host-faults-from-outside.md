@@ -79,7 +79,7 @@ In the fourth, a host 0 came back without `--resume` and with another `--out`, a
 | With `--spread`, an event on a helper that was down or cut off left the run inconclusive. | 28, 1003, 1024 | partly mended, and else a known issue |
 | An event that was confirmed for the last round never ran, and the run was inconclusive. | 1080 | a known issue; `inject` now warns |
 | The replay of a run that was cut short differs after an isolation. | 1055, 2024 | in the manual |
-| With `--spread`, host 0 fails with an `IndexError` as it tells an earlier, larger crew's lag after a resume on fewer hosts. | 1081 | a known issue |
+| With `--spread`, host 0 fails with an `IndexError` as it tells an earlier, larger crew's lag after a resume on fewer hosts. | 1081 | mended after the last batch |
 
 Each kind of check has failed at least once, on one of these bugs or on a folder that was altered on purpose, except for three: a flaw that is not broken, two verdicts that differ, and `gather --store`.
 

@@ -43,8 +43,6 @@ class Fleet:
 
 
 class Seat:
-    spread = 1
-
     def __init__(self, fleet, writer, index, alone):
         self.fleet, self.ledger, self.writer = fleet, fleet.ledger, writer
         self.index, self.alone, self.folder, self.answers = index, alone, Path(), True
@@ -97,11 +95,13 @@ class Seat:
     def run(self, island, round, first=0, warm_up=lambda dispatcher: None):
         return Cell(self, island, round, first, warm_up)
 
-    def log(self, island, rounds, *seen, first=0, orders=0, **more):
+    def log(self, island, rounds, *seen, first=0, orders=0, names_its_crew=True, **more):
         """A confirmed segment, by which so many rounds count."""
         epochs, number = {island: self.ledger.islands[island].epoch}, self.confirmed
         segment = Segment(SegmentKey.first(epochs), rounds, observations=list(seen), **more)
-        segment.start = Start(engine="live", epochs=epochs, hosts=[Host(f"h{self.index}", [], [])])
+        if names_its_crew:
+            crew = [Host(f"h{self.index}", [], [])]
+            segment.start = Start(engine="live", epochs=epochs, hosts=crew)
         known = self.reached.get(island)
         began = (known.first_segment, known.first_round) if known else (number, first)
         where = island, epochs[island], began[0], *began, rounds, orders

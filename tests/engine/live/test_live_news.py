@@ -7,7 +7,7 @@ from test_live_dispatcher import enter, fleet  # noqa: F401
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import news
 from gridsieve.ledger.entries import Release
-from gridsieve.records.observations import Contact, Isolated, Mishap, OrderPosted
+from gridsieve.records.observations import Behind, Contact, Isolated, Mishap, OrderPosted
 from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event
 from gridsieve.tools.watch.fleet import FleetView
@@ -112,6 +112,15 @@ def test_a_host_0_that_restarts_downloads_only_the_end_of_a_silent_hosts_log(hos
     assert [one.round for one in again.told(Isolated)] == told
     assert [one.kind for one in again.told(Mishap)] == (["cut", "trip"] if answers else [])
     again.progress.injected.assert_called_once_with(TRIP)
+
+
+def test_it_may_recall_a_cell_that_had_more_hosts_than_its_command_names(hosts):
+    first, second, _ = hosts
+    for rounds in range(30, 1000, 10):
+        second.log(1, rounds, names_its_crew=rounds == 30)
+    second.log(1, 1000, Behind(985, 2, 5.0), isolation(990), names_its_crew=False)
+    second.answers = False
+    assert [one.round for one in first.fleet.join(0).told(Isolated)] == [990]
 
 
 def test_a_host_may_join_while_a_guest_looks_whom_to_follow(hosts):

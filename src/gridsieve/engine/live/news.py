@@ -104,7 +104,7 @@ class News:
             for crew in glance.crews:
                 self._crews[crew.cell] = crew.hosts(glance.host, self._names)
             for sighting in glance.sightings:
-                news += self._sighted(sighting, glance.host)
+                news += self._sighted(sighting, glance.host, ledger)
             for progress in glance.progress:
                 rounds = range(self._since[progress.island], progress.rounds)
                 news += self._planned.due(progress.island, rounds, glance.host)
@@ -156,9 +156,10 @@ class News:
             self._injected.add(number)
             self._progress.injected(self._book.agenda.events[number])
 
-    def _sighted(self, sighting: Sighting, owner: int) -> Iterator[Observation]:
+    def _sighted(self, sighting: Sighting, owner: int, ledger: Ledger) -> Iterator[Observation]:
         stream = sighting.stream
-        crew = self._crews.get(stream.cell) or [owner] * self._seat.spread  # as it is recalled
+        # Of a cell that is followed from its middle, only the owner is known.
+        crew = self._crews.get(stream.cell) or [owner] * len(ledger.writers)
         faults = self._observed.setdefault(stream, ObservedFaults(crew[stream.seat], crew))
         yield from faults.among(sighting.seen)
         for one in sighting.seen:
