@@ -1,5 +1,6 @@
 """Injected events do what the same events in a file would, however late they come."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from random import Random
 
@@ -217,3 +218,40 @@ def test_an_event_whose_sync_outlasts_the_run_is_not_told_and_in_no_verdict(star
     assert gridsieve.open_run(run.out).verdict.inconclusive == run.summary["inconclusive"]
     if run.summary["inconclusive"]:
         pytest.fail("the verdict misses an event that was refused")
+
+
+# No cell takes an order while this file exists.
+DEAF = """
+import os
+from gridsieve.engine.live.dispatcher import Dispatcher
+obey = Dispatcher.obey
+Dispatcher.obey = lambda self: os.path.exists({!r}) or obey(self)
+"""
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        {"do": "trip", "for": 15},
+        {"do": "limit", "max_kw": 0.1, "for": 15},
+    ],
+    ids=lambda table: table["do"],
+)
+def test_one_that_comes_when_it_is_over_is_judged_in_the_rounds_in_which_it_ran(
+    start, write, patched, tmp_path, table
+):
+    write(scenario(ENDLESS, controllers=6))
+    deaf = tmp_path / "deaf"
+    run = start("out", env=patched(DEAF.format(str(deaf))))
+    run.logs(100)
+    deaf.touch()
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(operator.inject, run.out, table | {"nodes": [A]})
+        run.wait(150)
+        deaf.unlink()
+        planned = asked.result().event
+    finish(run, run.round() + 100)
+    judged = gridsieve.open_run(run.out)
+    ((began, ended),) = judged.frame("events")[["round", "until"]].to_numpy()
+    assert planned.until <= began == ended - 15
+    assert judged.verdict.status == "held"
