@@ -96,3 +96,8 @@ Each kind of check has failed at least once, on one of these bugs or on a folder
 
 Real machines, NFS, Amazon's S3, a power loss that drops unsynced writes, starting by `ssh`, strict time, the live page, and fleets of over 24 controllers. All disks were in memory.
 A folder that "does not answer" was an empty, read-only one mounted over it, and not one that blocks.
+
+## Twenty more runs
+
+Seeds 5001 to 5019 and 1081 ran after the mend of the `IndexError`, beside CI. Seventeen passed every check, 1081 among them. One was inconclusive for an event on a helper that was cut off, and one gathered run's replay differed.
+One had [a wrong verdict](bugs/a-late-trip-was-judged-by-its-planned-end.md), which is mended. So 51 clean runs had not been enough to find all.
