@@ -211,6 +211,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A reinstatement that reaches some hosts late breaks `range`](a-late-reinstatement-breaks-range.md)
 - [A late replacement for host 0 called a new roll](a-late-replacement-for-host-0-called-a-new-roll.md)
 - [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
+- [A start that was killed left damage that no tape had](a-start-that-was-killed-left-damage-that-no-tape-had.md)
+- [An event ended while its island was joining](an-event-ended-while-its-island-was-joining.md)
 - [A trip that ran late was judged by its planned end](a-late-trip-was-judged-by-its-planned-end.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)

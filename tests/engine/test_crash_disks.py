@@ -128,3 +128,19 @@ def test_a_node_on_an_empty_disk_stores_only_the_orders_that_still_count(tmp_pat
     api.run(api.build(tables), tmp_path, engine="virtual", workers=1, report=False)
     stored = store.read(tmp_path / "state/i/0").notices
     assert [Record(signed).round for signed in stored] == [39, 39]
+
+
+@pytest.mark.parametrize("drive", ["real"], indirect=True)
+@pytest.mark.parametrize(
+    "disks", [[("damaged", 1)], [("unsynced", 1), ("keep", 2), ("damaged", 3)]]
+)
+def test_a_start_changes_its_store_only_once_the_tape_has_that(drive, disks, tmp_path):
+    before, noted = drive.file.read(), []
+    starting = real_drive(tmp_path)
+    starting.crash_at_once(disks, tmp_path / "draft", lambda: noted.append(starting.file.read()))
+    after = starting.file.read()
+    starting.file.replace(before)
+    for disk, seed in disks:
+        starting.crash(disk, seed)
+    assert noted == [before] and before != after == starting.file.read()
+    starting.close()

@@ -35,7 +35,7 @@ INJECTED = "injected.hex"  # of an older release
 SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
 OWN_TABLES = "tables"  # that a host makes for the run folder, until that has them
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
-_STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
+_STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early", "[0-9]*/[0-9]*.crashed"
 # What a run keeps in records:
 _KEPT = (
     LOGS,

@@ -92,8 +92,8 @@ class Seat:
         reached = list(other.reached.values())
         self.ledger.apply(entries.Fence(self.writer, other.writer, other.confirmed, reached))
 
-    def run(self, island, round, first=0, warm_up=lambda dispatcher: None):
-        return Cell(self, island, round, first, warm_up)
+    def run(self, island, round, first=0, warm_up=lambda dispatcher: None, states=()):
+        return Cell(self, island, round, first, warm_up, states)
 
     def log(self, island, rounds, *seen, first=0, orders=0, names_its_crew=True, **more):
         """A confirmed segment, by which so many rounds count."""
@@ -121,7 +121,7 @@ class Seat:
 class Cell:
     """Its time stands still in the middle of a round."""
 
-    def __init__(self, seat, island, round, first, warm_up):
+    def __init__(self, seat, island, round, first, warm_up, states):
         self.logged, self.posted = [], []
         dispatching = seat.desk.dispatcher([island], self.logged.append, first)
         self.dispatcher = seat.fleet.exits.enter_context(dispatching)
@@ -132,7 +132,7 @@ class Cell:
         self.go_to(round)
         configs = Mock(order=lambda number, amendments: Posted(number, {island: amendments}, {}))
         if self.dispatcher.has_rounds():
-            self.posted += self.dispatcher.brief(configs, [])
+            self.posted += self.dispatcher.brief(configs, states)
             warm_up(self.dispatcher)
             self.dispatcher.attach(configs, Mock(clock=self.clock, post=self.posted.append))
 

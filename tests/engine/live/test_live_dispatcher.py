@@ -11,6 +11,7 @@ from gridsieve.errors import InputError
 from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted, Prolonged
 from gridsieve.records.orders import Injected, Stop
+from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event
 
 MODEL = scenarios.loads(scenario(9000, islands=2, controllers=8))
@@ -232,3 +233,16 @@ def test_a_failure_ends_each_cell_at_once_and_is_entered_after_a_stop(fleet):
     first.desk.stop("interrupted", "its policy raised", 4990)
     first.desk._enter_stops()
     assert other.clock.end == 5001 and second.desk.stopped.failure == "its policy raised"
+
+
+@pytest.mark.parametrize(("first", "until"), [(1190, 1210), (1208, 1238)])
+def test_an_event_that_would_end_before_the_controllers_have_joined_runs_late(fleet, first, until):
+    (host,) = fleet(1)
+    enter(host, [1], Injected(Event(at=1180, until=1210, do="trip", nodes=["isle-1/1"])))
+    host.log(1, 1170, orders=1)
+    heir = host.fleet.join(0)
+    heir.fence(host)
+    heir.take(1)
+    state = IslandState(1, host.fleet.model.islands[1])
+    state.go_on_from(first, 1170)
+    assert heir.run(1, first, first, states=[state]).events[0].until == until

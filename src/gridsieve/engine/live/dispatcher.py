@@ -17,6 +17,7 @@ from gridsieve.records.observations import Observation, OrderPosted, Prolonged
 from gridsieve.records.orders import End, Stop
 from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event, Scenario
+from gridsieve.system.rounds import TIMELY_ROUNDS
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
@@ -181,16 +182,21 @@ class Dispatcher:
                     amendments.append(Amendment(number, number, part))
         return amendments
 
-    def _prolonged(self, event: Event, number: int, island: int, soonest: int) -> Event:
-        """One that comes when it is over runs late, for as long as it was to last."""
-        if event.until is None or not event.until <= soonest < self._rounds:
+    def _prolonged(
+        self, event: Event, number: int, island: int, soonest: int, joining: int = 0
+    ) -> Event:
+        """One that comes when it is over runs late, for as long as it was to last.
+
+        So does one that would be over within the rounds in which the controllers are ``joining``.
+        """
+        if event.until is None or not event.until - joining <= soonest < self._rounds:
             return event
         until = min(soonest + event.until - event.at, self._rounds)
         if event.do == "hijack":
             orders = (one for one in self._book.agenda.events if one.do == "reinstate")
             ends = (one.at for one in orders if one.at > event.at and {*one.nodes} & {*event.nodes})
             until = min([until, *ends])
-        if until <= soonest:
+        if until <= max(soonest, event.until):
             return event
         self._late.add((number, island))
         self._add(Prolonged(soonest, number, island, until))
@@ -207,7 +213,7 @@ class Dispatcher:
             if part is None or (number, island) in self._late:
                 continue
             if state.has_missed(part, event.at if late is None else late.round):
-                part = self._prolonged(part, number, island, self._first)
+                part = self._prolonged(part, number, island, self._first, TIMELY_ROUNDS)
             elif late is not None and late.until > self._first:
                 part = replace(part, until=late.until)
             if part.until != event.until:

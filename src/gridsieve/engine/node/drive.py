@@ -5,6 +5,8 @@ write that was synced, and a copy of the store after its first commit. They let 
 a SIGKILL, which loses nothing, into a power loss or a restore from an old backup.
 """
 
+import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -118,14 +120,35 @@ class Drive:
 
     def crash(self, disk: str, seed: int) -> None:
         """Leave the store as a ``crash`` event's ``disk`` says. Its controller must be dead."""
+        if disk != "keep":
+            self.file.replace(self._left(self.file.read(), disk, seed))
+
+    def crash_at_once(
+        self, disks: list[tuple[str, int]], draft: Path, note: Callable[[], object]
+    ) -> None:
+        """Each ``crash`` of a real drive in one rename, just after ``note``.
+
+        The next crash may kill the caller at any moment, and should find both done or neither.
+        """
+        lossy = [(disk, seed) for disk, seed in disks if disk != "keep"]
+        image = before = self.file.read() if lossy else b""
+        for disk, seed in lossy:
+            image = self._left(image, disk, seed)
+        if image == before or not isinstance(self.file, RealFile):
+            note()
+            return
+        draft.parent.mkdir(parents=True, exist_ok=True)
+        draft.write_bytes(image)
+        source, target = os.fspath(draft), os.fspath(self.file.path)
+        note()
+        os.replace(source, target)
+
+    def _left(self, image: bytes, disk: str, seed: int) -> bytes:
         if disk == "unsynced":
-            self.file.replace(_drop_after(self.file.read(), self._synced_sequence()))
-        elif disk == "old":
-            self.file.replace(store.trim(self._early.file.read()))
-        elif disk == "empty":
-            self.file.replace(b"")
-        elif disk == "damaged":
-            self.file.replace(_damage(self.file.read(), Random(seed)))
+            return _drop_after(image, self._synced_sequence())
+        if disk == "old":
+            return store.trim(self._early.file.read())
+        return _damage(image, Random(seed)) if disk == "damaged" else b""
 
     def close(self) -> None:
         for outlet in (self._store, self._synced, self._early):
