@@ -137,8 +137,9 @@ class Drive:
         if image == before or not isinstance(self.file, RealFile):
             note()
             return
-        draft.parent.mkdir(parents=True, exist_ok=True)
-        draft.write_bytes(image)
+        drafted = RealFile(draft, draft)
+        drafted.replace(image)
+        drafted.close()
         source, target = os.fspath(draft), os.fspath(self.file.path)
         note()
         os.replace(source, target)
