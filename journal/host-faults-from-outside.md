@@ -101,3 +101,5 @@ A folder that "does not answer" was an empty, read-only one mounted over it, and
 
 Seeds 5001 to 5019 and 1081 ran after the mend of the `IndexError`, beside CI. Seventeen passed every check, 1081 among them. One was inconclusive for an event on a helper that was cut off, and one gathered run's replay differed.
 One had [a wrong verdict](bugs/a-late-trip-was-judged-by-its-planned-end.md), which is mended. So 51 clean runs had not been enough to find all.
+
+Seeds 6001 to 6023 and 5016 then ran at 965b28b9. Twenty-three passed every check, and one met the refusal of another `--out`.

@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Open, wholly or in part
 
+- [A late crash of a wrapped program was missed](a-late-crash-of-a-wrapped-program-was-missed.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
 - [With dynamics, a converter at a limit steered by a broken sensor](a-converter-at-a-limit-steered-by-a-broken-sensor.md)
