@@ -45,9 +45,8 @@ demo: $(INSTALLED)
 test: $(INSTALLED) $(VENV)/group-test
 	$(PYTEST) -m "not serial"; first=$$?; $(PYTEST) -m serial && exit $$first
 
-quick: $(INSTALLED) tools
-	$(MAKE) --no-print-directory lint >$(VENV)/lint.log 2>&1 & \
-	$(PYTEST) -m "not serial"; tests=$$?; wait $$!; lint=$$?; cat $(VENV)/lint.log; exit $$((tests | lint))
+quick: $(INSTALLED) lint
+	$(PYTEST) -m "not serial"
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 

@@ -35,26 +35,19 @@ class Conditions(NamedTuple):
         return self.power_kw + self.current_kw + self.resistance_kw
 
 
-class Late(NamedTuple):
-    """An event that the plant had late."""
-
-    told: int  # the round in which it was told
-    until: int  # when that ended it. One that came when it was over ran its length from then.
-
-
 def conditions(
-    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, Late] = {}
+    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, int] = {}
 ) -> Conditions:
     """What the plant faces in the rounds from `start` up to, but not including, `stop`.
 
-    ``late`` goes by the events' numbers.
+    ``late`` has, by number, the round in which it was told of each event that came late.
     """
     timely = [
         replace(event, nodes=[], lines=[]) if number in late else event
         for number, event in enumerate(scenario.events)
     ]
     schedule = Schedule(replace(scenario, events=timely), island)
-    coming = sorted((one.told, number) for number, one in late.items())
+    coming = sorted((round, number) for number, round in late.items())
 
     def moves() -> Iterator[int]:
         round = start
@@ -62,9 +55,7 @@ def conditions(
             while coming and coming[0][0] <= round:
                 told, number = coming.pop(0)
                 schedule.advance(told - 1)
-                event = scenario.events[number]
-                until = event.until and max(event.until, late[number].until)
-                schedule.apply(number, replace(event, until=until))
+                schedule.apply(number, scenario.events[number])
             schedule.advance(round)
             yield round
             round = min([schedule.due, *(told for told, _ in coming[:1])])
