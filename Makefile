@@ -45,8 +45,9 @@ demo: $(INSTALLED)
 test: $(INSTALLED) $(VENV)/group-test
 	$(PYTEST) -m "not serial"; first=$$?; $(PYTEST) -m serial && exit $$first
 
-quick: $(INSTALLED) lint
-	$(PYTEST) -m "not serial"
+quick: $(INSTALLED) tools
+	$(MAKE) --no-print-directory lint >$(VENV)/lint.log 2>&1 & \
+	$(PYTEST) -m "not serial"; tests=$$?; wait $$!; lint=$$?; cat $(VENV)/lint.log; exit $$((tests | lint))
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 

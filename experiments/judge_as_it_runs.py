@@ -3,9 +3,7 @@
 judge_as_it_runs.py fuzz FIRST LAST    fuzzed runs, with each policy in turn. Half of them are
                                        made to look live, with slow disks and lagging clocks
 judge_as_it_runs.py thin FIRST LAST    the same at ten times their length, thinned and in full
-judge_as_it_runs.py lost ROUNDS AT...  the wait for the verdict on three hosts, of which one is
-                                       killed AT this percentage of the run
-judge_as_it_runs.py hosts FIRST LAST   live runs of three hosts, with a drawn fault in each
+judge_as_it_runs.py hosts FIRST LAST   live runs of one or three hosts, with a drawn fault in each
 judge_as_it_runs.py replay SOURCE [STRIDE]   CPU and memory along a log. SOURCE is the folder
                                        of a run with --no-tables, or a scenario of one island
 """
@@ -14,7 +12,6 @@ import json
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from collections import Counter
@@ -27,7 +24,6 @@ from msgspec.structs import replace
 from gridsieve import judge, load
 from gridsieve.engine.live import operator
 from gridsieve.gathering import follower
-from gridsieve.gathering.conclusion import conclude
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log
 from gridsieve.records.info import as_json
@@ -37,27 +33,27 @@ from gridsieve.system import workers
 from gridsieve.tools import fuzz
 
 TESTS = Path(__file__).parents[1] / "tests"
-sys.path += [str(TESTS / name) for name in (".", "runfolder", "engine/live", "engine/cluster")]
+sys.path += [str(TESTS / name) for name in (".", "runfolder", "engine/live")]
 
 from follow_rigs import Host, as_live, checkpoint_each_step, frames_of, trouble  # noqa: E402
-from live_rigs import ENDLESS, NAMES, Command, hijack, is_judge, scenario, wait_for  # noqa: E402
+from live_rigs import NAMES, Command, hijack, scenario  # noqa: E402
+from log_rigs import RUN, save  # noqa: E402
 from machine_share import free_port  # noqa: E402
-from test_between_hosts import CUT_OFF  # noqa: E402
 
-FAULTS = ("killed", "frozen", "cut off", "wiped", "restarted", "host 0 killed")
+FAULTS = ("killed", "frozen", "given notice", "wiped", "restarted", "host 0 killed", "one machine")
 
 
 def fuzzed(seed, scratch):
-    plan = fuzz.generate(seed, POLICIES[seed % len(POLICIES)])
+    plan = recording.rehearsed(fuzz.generate(seed, POLICIES[seed % len(POLICIES)]), 1)
     frames, host = frames_of(plan, scratch / "run"), Host(scratch / "host", plan)
     if (draw := random.Random(seed)).random() < 0.5:
         segments = as_live(frames, plan)
         for at, island in enumerate(plan.islands):
-            own = [one for one in segments if one.key.host == at]
+            own = [one for one in segments if one.key.stream == at]
             trouble(own, island.nodes, seed, draw.choice([10, 60, 400]), draw.choice([50, 3000]))
-        frames = [log.encode("a run", one) for one in segments]
+        frames = [log.encode(RUN, one) for one in segments]
         shutil.rmtree(scratch / "run")
-        log.Log(scratch / "run", 0, 0, sync=False).append(*frames)
+        save(scratch / "run", segments)
         gather(scratch / "run", workers=1, sync=False)
     with checkpoint_each_step():
         host.take_all(frames, seed)
@@ -70,9 +66,8 @@ def fuzzed(seed, scratch):
     }
     cold = follower.Follower(host.folder, plan, workers=1)
     return {
-        "WRONG verdict": conclude(host.folder, plan, {host.folder: host.judge}).verdict != wanted,
-        "WRONG verdict from a checkpoint": conclude(host.folder, plan, {host.folder: cold}).verdict
-        != wanted,
+        "WRONG verdict": host.conclude().verdict != wanted,
+        "WRONG verdict from a checkpoint": cold.conclude().verdict != wanted,
         "checkpoints refuted": cold.again,
         "WRONG finding": sum(island.promises[promise] != "broken" for promise in told),
         "findings not told": len(due - told),
@@ -95,90 +90,75 @@ def thinned(seed, scratch):
     return {"WRONG verdict": full != rest, "thinned": kept < 1}
 
 
-def lost(rounds, percent, scratch):
-    events = [hijack(300, f"isle-{number}/0") for number in range(9)]
-    text = scenario(rounds, *events, islands=9, controllers=16)
-    (scratch / "scenario.toml").write_text(text.replace("round_ms = 20", "round_ms = 10"))
-    options = "--hosts", ",".join(NAMES), "--port", free_port(), "--wait", 6
-    parts = [Command(scratch, f"host{at}", *options, "--host-index", at) for at in range(3)]
-
-    def when(words):
-        wait_for(lambda: words in parts[0].text, rounds)
-        return time.monotonic()
-
-    try:
-        when("started")
-        time.sleep(rounds / 100 * percent / 100)
-        parts[1].kill(parts[0])
-        ended = when(f"round {rounds:,} of")
-        backup = next(filter(is_judge, parts[2].family()))
-        held_mb = backup.memory_info().rss / 1e6
-        waited_s = when("judged in") - ended
-        parts[0].process.wait()
-    finally:
-        for one in (one for one in parts if one.process.poll() is None):
-            one.signal_all(signal.SIGKILL)
-    same = parts[0].summary == json.loads(as_json(judge.judge(parts[0].out)))
-    print(f"{rounds} rounds, lost at {percent}%: the verdict after {waited_s:.1f} s,", end=" ")
-    print(f"the backup's judge {held_mb:.0f} MB, as verify: {same}")
+def drawn_events(draw):
+    """So many that a takeover meets some."""
+    events = [hijack(draw.randrange(50, 900), f"isle-{number}/0") for number in range(3)]
+    for number in range(3):
+        at = 0
+        while (at := at + draw.randrange(60, 400)) < 1500:
+            kinds = [{"do": do} for do in ("crash", "pause", "cut", "trip")]
+            kinds += [{"do": "link", "loss": 0.1}, {"do": "crash", "disk": "unsynced"}]
+            span = {"at": at, "until": (at := at + draw.choice([3, 20, 80]))}
+            events.append(draw.choice(kinds) | span | {"nodes": [f"isle-{number}/1"]})
+            scale = draw.choice([0.9, 1.0])
+            events.append({"at": at, "do": "load", "island": f"isle-{number}", "scale": scale})
+    return events
 
 
 def live(seed, scratch):
-    draw, fault, port = random.Random(seed), FAULTS[seed % len(FAULTS)], free_port()
-    events = [hijack(draw.randrange(50, 900), f"isle-{number}/0") for number in range(3)]
-    for do, at in (("crash", draw.randrange(50, 900)), ("pause", draw.randrange(50, 900))):
-        node = f"isle-{draw.randrange(3)}/{1 + (do == 'pause')}"
-        events.append({"at": at, "until": at + 80, "do": do, "nodes": [node]})
-    text = scenario(ENDLESS, *events, islands=3).replace("round_ms = 20", "round_ms = 10")
-    (scratch / "scenario.toml").write_text(text)
-    library, cut = scratch / "mishaps.so", scratch / "amiss"
-    (scratch / "sitecustomize.py").write_text("import os" + CUT_OFF)
-    source = next(TESTS.rglob("mishaps.c"))
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    options = ["--hosts", ",".join(NAMES), "--port", port, "--wait", 15]
-    options += ["--policy", draw.choice(["screened", "screened", "trim"])]
-    options += draw.choice([[], ["--spread"]])
-    giver = int(fault == "host 0 killed")  # of the verdict
-    victim = 0 if giver else draw.randrange(fault == "killed", 3)
+    draw, fault = random.Random(seed), FAULTS[seed % len(FAULTS)]
+    text = scenario(1600, *drawn_events(draw), islands=3, controllers=6)
+    (scratch / "scenario.toml").write_text(text.replace("round_ms = 20", "round_ms = 10"))
+    options = ["--resume", "--policy", policy := draw.choice(["screened"] * 3 + ["trim"])]
+    count = 1 if fault == "one machine" else 3
+    if count > 1:
+        options += ["--hosts", ",".join(NAMES), "--port", free_port(), "--wait", 8]
+        options += draw.choice([[], ["--spread"]])
+        options += draw.choice([[], ["--store", scratch / "store"]])
 
     def part(index):
-        mishaps = {"LD_PRELOAD": str(library), "CUT": str(cut), "PYTHONPATH": str(scratch)}
-        env = mishaps if index == victim else {}
-        return Command(scratch, f"host{index}", *options, "--host-index", index, env=env)
+        return Command(scratch, f"host{index}", *options, *["--host-index", index] * (count > 1))
 
-    parts = [part(index) for index in range(3)]
-    try:
-        parts[0].reach(draw.randrange(500, 900))
-        operator.inject(parts[0].out, {"do": "load", "island": "isle-1", "scale": 1.1})
-        away_s = draw.uniform(0.3, 5)
+    def strike(victim):
         if fault == "frozen":
             parts[victim].signal_all(signal.SIGSTOP)
-            time.sleep(away_s)
-            parts[victim].signal_all(signal.SIGCONT)
-        elif fault == "cut off":
-            cut.touch()
-            time.sleep(away_s)
-            cut.unlink()
-        else:
-            parts[victim].kill(parts[0])
-            time.sleep(away_s)
-            if fault == "wiped":
-                shutil.rmtree(parts[victim].out)
-            if "killed" not in fault:
-                parts[victim] = part(victim)
-                parts[victim].says("started")
-        time.sleep(draw.uniform(0.5, 6))
-        operator.stop(parts[giver].out)
-        parts[giver].ends(0, 1, 3)
+            time.sleep(draw.uniform(0.3, 16))
+            return parts[victim].signal_all(signal.SIGCONT)
+        parts[victim].signal_all(signal.SIGTERM if fault == "given notice" else signal.SIGKILL)
+        parts[victim].process.wait()
+        time.sleep(draw.uniform(0.3, 3))
+        if fault == "wiped":
+            shutil.rmtree(parts[victim].out)
+        if "killed" not in fault:
+            parts[victim] = part(victim)
+
+    parts = [part(index) for index in range(count)]
+    try:
+        for one in parts:
+            one.says("started")
+        time.sleep(draw.uniform(1, 6))
+        operator.inject(parts[0].out, {"do": "load", "island": "isle-1", "scale": 1.1})
+        time.sleep(draw.random())
+        strike(0 if fault == "host 0 killed" else draw.randrange(fault == "killed", count))
+        for _ in range(2 * (count == 1)):
+            parts[0].says("started")
+            time.sleep(draw.uniform(0, 2))
+            strike(0)
+        for one in parts:
+            one.process.wait(150)
     finally:
         for one in parts:
             if one.process.poll() is None:
                 one.signal_all(signal.SIGKILL)
                 one.process.wait()
-    summary = parts[giver].summary
+    giver = next(one for one in parts if (one.out / "summary.json").exists())
+    summary, may_fail = giver.summary, policy != "screened"
+    if "--spread" in options:  # a helper's controllers are down until it is given up
+        may_fail |= all("was not simulated" in line for line in summary["inconclusive"] or [""])
     return {
-        "WRONG verdict": summary != json.loads(as_json(judge.judge(parts[giver].out))),
-        "WRONG order": "judging the records" in parts[giver].text,
+        "WRONG verdict": summary != json.loads(as_json(judge.judge(giver.out))),
+        "WRONG order": "judging the records" in giver.text,
+        "WRONG status": summary["status"] != "held" and not may_fail,
         f"{fault}, {summary['status']}": 1,
     }
 
@@ -189,7 +169,7 @@ def campaign(trial, seeds, count):
             try:
                 found = trial(seed, Path(scratch))
             except Exception as error:
-                found = {f"WRONG end: {error!r:.300}": 1}
+                found = {f"WRONG end: {error!r:.100}": 1}
             if wrong := [name for name, value in found.items() if value and "WRONG" in name]:
                 print(seed, wrong, shutil.copytree(scratch, f"seed-{seed}"), flush=True)
             return found
@@ -215,7 +195,7 @@ def replay(source, scratch):
         cost, held = spent * 1e6 / max(rounds - before, 1) / size, psutil.Process().memory_info()
         print(f"round {rounds}: {cost:.2f} us a row, {held.rss / 1e6:.1f} MB")
     began = time.process_time()
-    conclude(host.folder, plan, {host.folder: host.judge})
+    host.conclude()
     print(f"the close: {time.process_time() - began:.2f} s; judged again: {host.judge.again}")
 
 
@@ -225,12 +205,8 @@ if __name__ == "__main__":
             campaign(fuzzed, range(int(first), int(last)), None)
         case "thin", first, last:
             campaign(thinned, range(int(first), int(last)), None)
-        case "lost", rounds, *percents:
-            for percent in percents:
-                with TemporaryDirectory() as folder:
-                    lost(int(rounds), float(percent), Path(folder))
         case "hosts", first, last:
-            campaign(live, range(int(first), int(last)), workers.cores() + 1)
+            campaign(live, range(int(first), int(last)), workers.cores() // 2)
         case "replay", source, *stride:
             follower.STRIDE_ROUNDS = int(stride[0]) if stride else follower.STRIDE_ROUNDS
             with TemporaryDirectory() as folder:

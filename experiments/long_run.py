@@ -16,6 +16,7 @@ from unittest import mock
 
 import numpy as np
 import tomli_w
+from msgspec.structs import replace
 
 from bench import fleets, processes
 from bench.trial import OWN_COMMAND, VERDICTS
@@ -28,6 +29,7 @@ from gridsieve.records.observations import Signalled
 from gridsieve.records.segment import PLANT, Host, Rows, Segment, SegmentKey, Start
 from gridsieve.runner import recording
 from gridsieve.scenario import split
+from tests.runfolder.log_rigs import RUN, Book
 
 SEGMENT_ROUNDS = 25
 RANDOM = np.random.default_rng(0)
@@ -37,7 +39,7 @@ def pieces(path: Path, plant_bytes: int, start: Start) -> Iterator[Segment]:
     """An island's log, as one segment for each ``SEGMENT_ROUNDS``."""
     rows, notes, first = defaultdict(bytearray), defaultdict(list), 0
     for entry in log.entries(path):
-        segment, island = log.decode(entry.frame()), entry.head.key.host
+        segment, island = log.decode(entry.frame()), entry.head.key.stream
         if segment.start:
             start.files |= segment.start.files
             start.keys.nodes |= segment.start.keys.nodes
@@ -71,7 +73,8 @@ def record(folder: Path, controllers: int, rounds: int, workers: int) -> None:
         recording.record(scenario, virtual, engine="virtual", workers=workers)
     islands = scenario.islands
     host = Host("one", [n for one in islands for n in one.nodes], [one.name for one in islands])
-    start, file = Start(engine="live", hosts=[host]), log.Log(live, 0, 0, sync=False)
+    start, file = Start(engine="live", hosts=[host]), log.Log(live, 0, sync=False)
+    start.epochs = dict.fromkeys(range(len(islands)), 0)
     signals = [
         Signalled(step.round, part.islands[0].nodes[step.place], step.round)
         for part in split(scenario)
@@ -87,7 +90,8 @@ def record(folder: Path, controllers: int, rounds: int, workers: int) -> None:
             segment.start, segment.observations = start, signals
         if segment.rounds == rounds:
             segment.end, segment.stores = "finished", [s for part in parts for s in part.stores]
-        file.append(log.encode("long", segment))
+        file.append(log.encode(RUN, segment))
+    Book().see(replace(segment, start=start)).end().save(live)
     shutil.rmtree(virtual)
 
 

@@ -36,3 +36,14 @@ One had false alarms, of [another kind](bugs/a-fading-island-called-its-voltmete
 
 The price should be a later mark if a voltmeter breaks while its meter is paused and a far end truly moves, until that end's next word. These runs do not draw that.
 A meter with one far end [can still be misled](bugs/a-far-end-hides-a-sag-from-a-meter.md), under any rule.
+
+## The rule in full
+
+A meter has no droop line. It calls itself `faulty` if it disagrees with a far end, and its own voltage has moved in a way that neither that end nor the line's current explains:
+by over 0.0125 for 25 rounds while no other far end bears it out, or back and forth seven times in 25 rounds. That is a guess, so it is not signed,
+and no board leaves the meter out for it. A pause does not count toward the time that a move has lasted. A meter that restarts no longer knows which end moved.
+The part of a move that the far end has made too does not count. A far end that others have named can begin no mark. Once such a move has passed, a later one counts only while the far end has not moved further.
+A far end that says that it has moved too bears the meter out until it says otherwise. That holds on an idle line and in a transient as well, where no word counts against the meter.
+A reinstated meter stays `faulty` for 50 rounds, and beyond that only if a far end disputes its voltage anew.
+A meter does not blame itself if the drop that the far end signs bears its voltage out, as a `spoof`'s does. A far end that falsifies its line currents too can still mislead it.
+[No rule can avoid that](../tests/judge/test_two_sensor_worlds.py), as the whole island then senses just what it would if the meter's voltmeter had broken.

@@ -35,7 +35,8 @@ The former attack is a fair test of the doubt about a setpoint that jumps, and o
 
 A reinstatement ends the fading at once, as the node then counts as clean. If it comes in the middle of the fading, the node may doubt its own sensors for a while: that showed in 1 of 120 drawn runs.
 After a restart the attack does not know the error with which it gave the last setpoint. Under a sine, its setpoint may therefore be off by up to twice the lie.
-If the sensors read in steps, a false reading lies between two. Rounding it again would add up to half a step to its miss of the droop line, and would turn a small lie into none, so that tell is left.
+If the sensors read in steps, a false reading lay between two, which a detector can check. I had left that, as rounding it again adds up to half a step to its miss of the droop line.
+But the lie itself can be whole steps, and then only the rounds in which it comes or goes are rounded twice. In 288 runs with steps of up to 2 A and 1 V, `screened` marked no spoofer, before or after. A lie of under half a step is now none.
 
 ## What came out
 

@@ -97,3 +97,91 @@ In each of the five inconclusive runs, a controller lost over 10 rounds in a row
 |---|---|---|---|---|---|
 | median | 16–22 | 22–28 | 17–28 | 13–14 | 14–25 |
 | p99 | 71–108 | 67–121 | 54–82 | 51–80 | 53–80 |
+
+## Up to 0.4.1
+
+These are two runs each at `eb606996`, with `--seed 97310 --rounds 1000`. The floor cost 37 to 44 µs. For each of these fleets, the virtual engine gives a p99 of about 5 rounds to isolation.
+
+| section | CPU | floors | % of rounds missed | % in the worst second | rounds to isolation: median | p99 | conclusive |
+|---|---|---|---|---|---|---|---|
+| target | | | 0.1 | 1 | 1 | 6 | all |
+| `calm` | 70–79 | **1.9–2.1** | **0.24–0.29** | **2.4–2.9** | | | 2 of 2 |
+| `squall` | 103–106 | **2.7** | **1.2–1.4** | **8.3–9.8** | **2** | **6.3–7** | 2 of 2 |
+| `killed` | 102–105 | **2.6–2.9** | **0.94–1.5** | **5.5–12** | 1–**2** | 5.7–**9.3** | 2 of 2 |
+| `reinstated` | 109 | **2.8–3.0** | **2.7–2.8** | **10–11** | **2** | **6.3–7.3** | **1 of 2** |
+| `surge` | 120–123 | **2.9** | **0.25–0.40** | **3.6** | 1 | **6.2** | 2 of 2 |
+| `no-root` | 112–121 | **2.7–2.8** | 0.07–**0.25** | 0.85–**2.4** | 1–**2** | 6–**7** | 2 of 2 |
+
+In the inconclusive run, a controller lost over 10 rounds in a row at the reinstatement. A third run of each met an overloaded hypervisor, where the floor itself missed up to 8.7% of its rounds. **All six of those were inconclusive**, and cost 114 to 171 µs.
+No run broke a promise, isolated an honest node, or left more liars uncaught than the virtual engine. Where the cores are full, CPU for each round that was run grows with the rounds that are missed.
+
+| wall ms to isolation | `squall` | `killed` | `reinstated` | `surge` | `no-root` |
+|---|---|---|---|---|---|
+| median | 19–21 | 15–27 | 18–19 | 14–15 | 13–21 |
+| p99 | 65–74 | 61–98 | 68–70 | 62–67 | 62–70 |
+
+Section `fleet` attacks all islands halfway. On 16 cores, ten runs from the seed 98100 were all conclusive, at 99 to 128 µs, with a median of 1 round to isolation and a p99 of 4.3 to 6.6.
+0.4.0 took turns with it, and [cost the same](what-the-mends-cost.md).
+
+Twelve cores have 120 µs for each controller's round, and the squall needs most of that on average. So leave out `--slowdown 1` there, or use more cores.
+This is one run each at other densities, at `32312b58`. On 8 cores, `--controllers 1500` gives a fleet of 1,000.
+
+| section | controllers | cores | % of rounds missed | % in the worst second | median | p99 | conclusive |
+|---|---|---|---|---|---|---|---|
+| `squall` | 750 | 12 | **0.19** | **1.7** | 1 | 6 | yes |
+| `calm` | 1,000 | 8 | **5.9** | **22** | | | **no** |
+| `squall` | 1,000 | 8 | **22** | **38** | **4** | **18** | **no** |
+
+Section `size` reads the squall's memory just after its attack. In one run that was 6.1 MiB a controller (target 7), and 5.6 in an earlier one at `9cd4876`.
+
+At `41335778`, Tarnvale's 640 controllers ran live on 32 cores at default settings, without and with [dynamics](../docs/plant.md#dynamics) in turn. All six runs held all seven promises in real time, at a slowdown of 1.0.
+On two seeds, dynamics raised the CPU from 90 to 91 µs and from 91 to 100: by 1% and 11% (target 15%). On a seed with a busy host it went from 114 to 95, so runs vary by more than dynamics seems to cost.
+
+The journal has the account of what is left [in a round](around-the-controller.md) and [in a storm](the-peaks.md).
+`endurance` runs for an hour, and only if you name it. It and `cost`, `few-cores`, `storm` and `peer` were last measured on [earlier commits](earlier-live-figures.md).
+
+### An hour within a budget of disk
+
+`experiments/soak.py` ran 640 controllers with moving loads and 20 lasting liars, once, at `e116b2b8` on 8 cores of a busy machine. In its ninth minute, each sync of a store was delayed by 0.3 s for 45 s. It held, and its folder peaked at 572 MB, within a budget of 833 MB, which is 20 GB a day.
+Memory stayed flat. From the first quarter to the last, the launcher's median went from 199 to 201 MB, and the judge's from 275 to 296, with peaks of up to 457.
+Finishing the folder and the report took about 50 s and at most 1.4 GB, with shared pages counted once.
+
+### The virtual engine
+
+This is two runs of section `virtual` at `41335778`, on an idle machine with `--rounds 1000 --seed 84332`. A third was cut off by a time limit while the host was busy.
+The [journal](virtual-cost.md) has the account of earlier commits.
+
+| 1,000 controllers | CPU, the rounds alone | CPU, judging included | of the floor (target 0.2) |
+|---|---|---|---|
+| at rest | 8.7–9.1 | 14.4–14.9 | **0.33–0.38** |
+| moving loads | 10.1–10.3 | 16.8–17.0 | **0.42–0.43** |
+| under attack | 9.4–9.6 | 15.6–15.9 | **0.39–0.40** |
+| at rest, `199df50`, measured earlier | | 16.5–17.3 | 0.41–0.43 |
+
+Section `islands` was last measured at `0946d7b`, with `--seed 61301`. A controller in an island of 64 costs 1.2–1.3 times one in an island of 16 (target 1.4), and in an island of 256 **3.0–3.1** times (target 3).
+On a busy machine these reached **2.4** and **6.8**.
+
+### The other commands
+
+This is one run of section `commands` at `1d8676b3`, in turn with `9cd4876`, on 4 cores of a busy machine with `--rounds 1000 --seed 95101`. Figures are seconds, with CPU seconds in brackets.
+`compare` and `screen` were timed apart on another seed, at `677a86e7`, and show the worst of three runs. The [journal](command-cost.md) says where the time goes.
+
+| command | small input | time | ten times that | the same at `9cd4876` |
+|---|---|---|---|---|
+| `check` | 160 controllers | 2.5 (4.9) | 9.5 (33) | 13 (46) |
+| `run --engine virtual` | | 2.6 (4.4) | 8.1 (23) | 11 (32) |
+| `verify`, `gate` | | 0.8 (1.0) | 1.8 (4.0) | 1.9 (3.8) |
+| `explain` | | 0.8 (0.8) | 1.1 (1.1) | 0.9 (0.9) |
+| `gather` | | 0.8 (0.9) | 4.3 (8.7) | 3.3 (5.1) |
+| `report` | | 1.4 (1.9) | 3.9 (9.3) | 3.0 (7.0) |
+| `export` | | 1.3 (2.1) | 4.2 (11) | 4.1 (10) |
+| `compare` | | | 12 (32) | 23 (62) |
+| `screen` | | | 9.6 (14) | |
+| `sweep` | 10 seeds | 4.2 (7.0) | 10 (31) | 11 (33) |
+| `fuzz` | 10 seeds | 2.1 (6.0) | 13 (48) | 20 (73) |
+| `attack` | 10 trials | 2.5 (5.3) | 13 (38) | 16 (51) |
+| `study` | 2 trials, 1 seed | 4.2 (9.4) | 29 (81) | 48 (131) |
+
+`init`, `expand`, `inject` and `stop` take at most 0.6 s. A call of the API costs about as much as its command, or less. `export` writes 54 MB for a folder of 43.
+
+The searches share the controller's later gains. In [three runs in turn](what-the-protocol-costs.md) on a busy machine, `fuzz` took 0.56–**0.65** of the CPU of `9cd4876`, `attack` 0.36–0.60, and `study` 0.59–**0.66** (target 0.6).

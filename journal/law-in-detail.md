@@ -91,3 +91,24 @@ if it begins later, since a repair looks the same.
 
 A joining node waits 40 rounds, not 56, if it or a neighbor is near a limit. A new key alone makes it wait for no records. Until a returned record's evidence
 arrives too, the liar is `suspect`. A reinstatement goes to every node directly, as a liar could withhold it, and voids all that the old key signed.
+
+## The survey in full
+
+This is how it stood at 0.5.0, beyond [the manual's outline](../docs/controller.md#what-a-node-may-report).
+
+An end is kept until the oldest reading on that board is 190 rounds old. A reinstatement clears all ends, and so does a new sample from a broken node that had been repeating its last sound one.
+A node takes a survey every 1 to 10 rounds, and less often the larger its island is.
+
+A node that trusts no neighbor has nobody to agree with, and keeps to its own samples.
+
+A false reading can outlast the fault of its sensor, and could then pass for a second liar. So in a survey each node counts only for what it has said from before one moment until after it.
+Two moments are tried: the dates of the oldest and of the median reading. A change of one step of a stepped sensor counts as none.
+
+The same survey gives the voltages that every node on the board may report, and each keeps its voltage estimate among those. So connected nodes agree.
+For that, a survey takes a node for a liar only once more than `f` have isolated it, and never on this node's proof alone. On links that are not robust, nodes aim half way between ends that cross.
+A jump of the board's median reaches the nodes in different rounds. So the reported share follows the last `REACH_SHARE` of a jump by 12% a round, and the rest at once.
+
+In an island of over 66 nodes, a reading can be far behind its node. So there each counts as having moved by up to twice as much as this node's own voltage has since.
+
+If there are none, a voltage may go as far as nominal, unless a healthy majority could contradict that. A missing node counts toward such a majority while it could be that many links away, if other readings come nearly as late.
+On robust links that happens only while nodes are missing, and a node goes no further than to meet the others. A missing node may be only far away, along a path of healthy nodes. So as many nodes as that path would have, 15 at most, can contradict a voltage too.

@@ -31,4 +31,19 @@ A plant's row has no header, so its width follows from the scenario. The stored 
 
 ## A rig
 
-A rig's loads are known to nobody but whoever is at the bench, so they are still found from its readings.
+A rig's loads were still found from its readings, so a rig that began to ring was `held`: the ringing passed for a load, and widened `agreement`.
+
+| option | a load is switched at the bench | the rig rings |
+|---|---|---|
+| Infer, as before | `held` | `held` |
+| A plant's rule: only a lasting imbalance casts doubt | inconclusive, or `broken` if it pulses | `broken` |
+| **A register for each load's ammeter. Without those, what the readings show is only a doubt.** | `held`, or inconclusive without them | `broken`, or inconclusive without them |
+
+I did not build the second. A plant's author can always return a load, but a bench may have no ammeter on it, and its owner would get a false `broken`.
+The register is a measured current and not a load's setting, as that is what a bench has. So a load's answer to the voltage is fitted and taken off, just as it was for the inferred one.
+
+The doubt has a size. A failure beyond what the inferred load could explain is still `broken`.
+
+## The same doubt for `safe` and `stale`
+
+A load that may have moved had also lifted the strict limit of `safe`, and one clause of `stale`, without a word. So a run with one unsafe round was `held` on a suspicion. Both now book such a failure as a doubt, which leaves the promise inconclusive.

@@ -58,6 +58,16 @@ These are single runs on the same cores, compiled. Memory is the proportional se
 
 So a load of its own costs a controller 0.8 MiB for plain Python, and 9.6 MiB with NumPy alone. It would also break files that keep a lock or a port. Live controllers therefore share a load whenever a trial shows that it leaves no thread and nothing open that forks would share.
 
+## When the command is killed
+
+SIGKILL left a program's log in the mirror, and the copy in the temporary folder for good.
+
+| option | outcome |
+|---|---|
+| Hand back at the next run | Not built. There may be no next run, and it cannot tell a dead copy from one in use on a shared disk. |
+| Hand back every second | Not built. It still loses the last lines, which are the ones that explain a hang. |
+| **A shell outside the process group waits on a pipe** | Chosen. It starts Python only if the pipe closes without a word. It does not outlast a power loss, or a kill of the whole control group. |
+
 ## What I got wrong
 
 - I first let any write make a file output. A plug-in that overwrote another's source then changed a later island. Code that has been loaded now stays as it was.

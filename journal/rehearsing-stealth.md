@@ -62,3 +62,9 @@ On a crowded machine, a run of 560 rounds took 2 to 35 s, where it had taken 1 t
 - `ambush` no longer bursts beyond a detector's tolerance.
 
 Against a policy with no `judge`, such as `screened`, nothing is rehearsed, and the lies are as before. The imagined grid is at commit 769293bb.
+
+## A detector that grows stricter later
+
+A rehearsal ends 10,000 rounds into a lie, or 400 into an injected one. A detector that tightens after that catches the lie, and seemed to have caught `stealth`.
+Rehearsing to the end would delay a day's run by hours, and cannot be done for an open-ended run. Ending the lie with its rehearsal would change the user's scenario.
+So the event records `rehearsed_until`, and the verdict names a catch after it as one that proves little.

@@ -31,8 +31,26 @@ kWh not served, on the virtual engine. The village has three batteries, PV and t
 | The dark village | before | 246.7 | 170.1 | 147.4 |
 | | after | 151.1 | 147.0 | 145.4 |
 
-No verdict on `safe` or `agreement` changed. Two cells still differ by over 10%, by 2.9 and 1.2 kWh. At 3600, the ten rounds before a relay opens stand for six minutes, in which a load of constant power is served at a low voltage. That explains the first. The second was not traced.
+No verdict on `safe` or `agreement` changed. Two cells still differ by over 10%, by 2.9 and 1.2 kWh. At 3600, the ten rounds before a relay opens stand for six minutes, in which a load of constant power is served at a low voltage. The next section mends both.
 
 Of 1,252 drawn runs, 183 had relays and a load that went unserved. Each was run at `compress` 1 and 900, with the same rounds and a battery of the same reach in rounds. `safe` broke only at 900 in one, and only at 1 in another. No other promise differed.
+
+## The rounds before it opens
+
+The village's gap was no fault of the relay's timer, which is three rounds. Its charges agree at all three paces until the second battery is empty, at 22:36. The last one is then overloaded by a tenth, and the controllers take about ten rounds to lower the voltage to the relay's 0.9. At 3600 the relay thus opened at 22:41, and at 120 at 22:37.
+
+1. **Open at once if the steady state says that it will.** Not built. It hides the sag from `safe` and from the extremes, so a relay that is too slow would pass.
+2. **Count the rounds of the relay's timer alone.** Not built: in the village those are 3 of 12.
+3. **Leave the physics alone, and book those rounds as not served.** Chosen. The span runs from the overload or the sag to the opening, less the part that it would take in real time.
+
+A span counts only if it ends with the opening, or with a stated change while no other relay opens. So a load that another relay saves is served. A failed try does not count, as it fills the same part of any run.
+An overload of over 50 rounds no longer counts, since the controllers have then settled and something else must open the relay.
+
+| kWh not served | `compress` 3600 | 900 | 120 |
+|---|---|---|---|
+| The village, before | 4.20 | 5.19 | 5.37 |
+| The village, after | 5.66 | 5.55 | 5.42 |
+
+The weak line that cost 6 kWh in place of 10 is now within 2%, and so are a sag of 6 rounds and a relay of 300. The converters did give that energy, so the balance has it under `unaccounted`, and a battery is lower by as much.
 
 The judge reads the relays' states from the `equipment` table, so stored runs keep their verdicts. `export` steps the plant again, and falls back on the recorded states.

@@ -2,6 +2,8 @@
 
 People run long soaks under schedulers that take the machine away. A run could not go on after that, and SIGTERM ended it for good.
 
+This is the first form. A resume is now [a takeover on the ledger](cells-on-the-ledger.md), and only the way of taking notice is as described here.
+
 ## It is a rejoin whose time has stood still
 
 A host of a cluster could already come back on its disk: it resumes its plants from their rows, and its controllers read their stores. It then skipped to the wall clock's round.

@@ -81,6 +81,16 @@ The drawn splits above passed from the first run on. The fuzzer's found four fau
 
 A section with neither source nor load also floated at nominal on the static plant, since any voltage solves it. It is now at 0.
 
+Later, 5,000 seeds from 140000000 ran under a3b90305's controller and under that of f1b457b2, with the same attacks and judge. The old one failed in 150, and the new one in those and three more.
+Each of the three opens a line that splits nothing, and share estimates part: by 0.0050, 0.0052 and 0.014. I did not trace them. Neither controller broke `range`, `hold` or `durable`. Both broke `stale` in seed 140002956, where meters beside two spoofers call themselves `faulty`.
+
+## An attack search
+
+`attack` ran on the ferry and on ten drawn splits of 6 to 13 nodes, for 150 trials each. It broke `agreement` or `safe` on each, in up to 64 trials by one clause. All 20 attacks that it reported move their own converter, by `spoof`, `actuator` or `drive`.
+
+So I searched eight of them again without those, for 120 trials each, and with most `byzantine` liars signing false contacts. Five held throughout. The others broke `agreement`, and the worst attacks that I read had two liars that deceive each other's controllers, which swings their converters too.
+No trial of either search had a false alarm, or broke another promise. Up to half of the trials left an assumption, mostly on the smallest islands, and did not count.
+
 ## Left open
 
 - If half of a breaker's watchers are wrong, only the safety filter bounds the harm. The prototype's lean would soften a tie.

@@ -1,6 +1,6 @@
 # Switching to the ledger
 
-[The ledger](the-ledger.md) is built and tested, and no command uses it. This is the order in which it can replace today's protocol, with every test passing after each step. [The hosts' cases](what-the-ledger-must-handle.md) are its checklist.
+This was the plan for putting [the ledger](the-ledger.md) in the old protocol's place, with every test passing after each step. In the end the steps were taken side by side, so that none had to keep the old protocol alive. [The hosts' cases](what-the-ledger-must-handle.md) were the checklist.
 
 ## What a launcher must do
 

@@ -75,3 +75,18 @@ All but one of those 21 had `--spread`. That one injects `garbage` about when it
 ## Stepping
 
 An agent is an attack or a policy to the engine and the judge, so neither has a new case. The island's loop is a generator that yields after each round. A thread that blocks in the plug-in until the next action would have let an agent answer within a round, but costs two switches for each step, and no longer runs in the caller's thread.
+
+## Across takeovers and resumes
+
+An epoch's tape counts up to the next epoch's first round, and the replay's stores then hold what the log's did. So a takeover needed nothing new, and the replay's copies of old disks could go. Random runs with takeovers and resumes showed four differences:
+
+| difference | mend |
+|---|---|
+| A host that goes on from its own disk has stores from rounds that no tape has. The replay took only their setpoint, so an isolation was missing. | The tape's head has the pages that were written in those rounds, from the next epoch's first checkpoint. A first try wrote their notices anew, which can put them and the setpoint on other pages. |
+| A `damaged` crash cuts a store anywhere in its file, and a store that is put back has no blank pages at its end. | The replay shortens it too. |
+| A round that a kill cut short noted marks in the replay alone. | It notes none. |
+| Under overload, a crash's signal can come after the last round. The replay dropped that row of `events`, and called the event unrun. | It keeps it. |
+
+One of about 135 random runs differed without any takeover. In a burst of crashes, a start found its store damaged already. Probably the start before it was killed between damaging the store and taping that.
+
+What is also left is a helper of `--spread` that fails: its neighbors heard rounds that no tape has. Only their datagrams' bytes could mend that.

@@ -3,7 +3,7 @@
 ## The problem
 
 No fact of a run on many hosts is ever final. Hosts act, and `gather` later works out what counted. So a run cannot go on after all machines stop, a lost host's islands never run again, and [two machines can give a verdict](held-means-that-it-ran.md).
-`gridsieve.ledger` is the protocol that is to replace this. [The switch](switching-to-the-ledger.md) says how.
+`gridsieve.ledger` is the protocol that has replaced this. [The switch](switching-to-the-ledger.md) says how.
 
 ## The model
 
@@ -75,15 +75,15 @@ Real processes of `tests/ledger/real_stores.py` ran on 4 busy cores of an AMD EP
 | hosts' disks | 128 | over 70 s | 2.5%, 10.6% | 36 MB | 51, 719 |
 | hosts' disks | 128 | 90 s | 2.9%, 16.4% | 36 MB | 46, 710 |
 
-**So the hosts' disks do not yet serve 128 real hosts.** In the last run most hosts still had no island 45 s later. The simulation cannot show that, since its requests cost no CPU.
-I have not found the cause. My guess is the start: all hosts propose each `Join` to the same five voters, and one that gets no quorum in 3 s then asks every host. A random pause after a lost entry is the first thing to try.
+**So the hosts' disks did not serve 128 real hosts,** until [later mends](the-way-into-a-run.md#many-hosts-on-their-own-disks). In the last run most hosts still had no island 45 s later. The simulation cannot show that, since its requests cost no CPU.
+My guess was the start: all hosts propose each `Join` to the same five voters, and one that gets no quorum in 3 s then asks every host.
 At a tick of 0.25 s and on a real disk, 128 hosts on a folder overloaded those cores. Watchers then still fetched each segment.
 
 ## Limits
 
 - Every host reads every entry, so its start, and the breaks and ends of the fleet, cost each host a request or two for each.
 - On the hosts' disks, a value that two voters of three have accepted is lost if both lose it. If one of those disks is old and not empty, nobody can tell.
-- A voter that has restarted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
+- A voter that has rebooted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
 - Three of the five voters lost at once leave no verdict, however large the fleet.
-- A repair reads a restarted host's whole copy of its logs once, in the background. Nothing is ever thinned.
+- A repair reads a restarted host's whole copy of its logs once, in the background.
 - On NFS, an order may reach its owner only when the client forgets that the next entry was absent. No test has run on NFS, Lustre or Amazon's S3. The bucket's tests use MinIO.

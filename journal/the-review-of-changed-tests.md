@@ -51,3 +51,55 @@ Each passes in its restored form, so none hid a bug.
 | A `spoof`'s messages outside its lying rounds carry no plain lie | Nothing is due for them. |
 | A hijack that only withholds messages counts as tested | Such a run can be `held`. |
 | A restart on an older commit that rounds to a write that was out | It passes. |
+
+## The second review: the switch to the ledger
+
+Another model that wrote none of it read the changes to the tests and to the judge from f1b457b2 on. About 170 tests had lost their names by then. Of the unit tests that were rewritten whole, for joining and for orders, it compared only the names and some assertions.
+
+### Weakened or dropped, and restored
+
+| test | what it showed |
+|---|---|
+| No tables are taken from a folder without its manifest. | It was handed over and never ported, and **hid a loss**. `gather --hosts --island` sealed such a folder anew, which emptied its other tables. Mended. |
+| A segment that rots holds up no other. | It went with the backups, and **hid a bug**. One damaged segment in a store ended the fetching of all later ones, and `gather` with it. Mended. |
+| Two tests of `test_same_files.py` | New waits kept them out of the second after a plug-in's first write. With their old timing, a case that had been an expected failure still failed, and one that had passed failed too. The first is an expected failure again. |
+| The advice of `gather` as printed, no fetch without room, hosts that gather in turn, a stand-in beside a gathered folder, two parts of one run, and an hour's segments in a megabyte | They were dropped, although their code is still there. All pass. |
+| The check of energy in `tests/together` | It skipped the rounds with a tripped line. It now takes those lines as open. |
+
+### The others
+
+| tests | class | reason |
+|---|---|---|
+| Backups, relays, votes for a stand-in, the order of offers, and dates of stores | a | Those that old logs still need are in `tests/legacy`. |
+| Those that had `LONG_OUTAGE` | b | They ask for status 0 again, and the mark is gone. |
+| `test_between_hosts.py` waits for 20 confirmed rounds, where it waited for 20 by the clock. | b | It was run with the old timing too. The only failure that came of that was a new bound of 20 rounds. |
+| One host of two gives no verdict and obeys no stop. Two of three that leave, or lose their disks, end the run without one. | c | That is the price of a majority. Several tests got a third host or a `--store` for it, so two hosts on their own disks are tested less. |
+| In strict time, a host that is frozen over a stop runs until its thaw. | c | A new case in time that waits has the old limits. |
+| Higher loads and ohms in `test_spoiled_safe.py` and `test_whole_verdicts.py` | b | The causes now need a proof. The old values of the two limits' tests stay as cases that must have no cause, and so does the old line. |
+| `test_best_case.py` no longer switches the best case off. | a | `overload` cannot be given without it now. |
+| `no-majority-lifts-a-sagging-feeder` is an expected failure. | c | The controller is as before. The judge took its cause away, and a new test pins the rest of that verdict. |
+| `unaccounted` may be 2·10⁻⁵ of the energy, and not 0. | c | Without dynamics it was 0 by its definition. The check against the lines' true losses is as it was. |
+| A sweep's count of workers leaves out a shell. | b | It still asks for exactly two. |
+
+### Where the judge excuses more
+
+| excuse | what it costs |
+|---|---|
+| `misled`, beside two false watchers | It is the controller's own rule for being outvoted. It needs more liars than the assumptions allow, and the node's own word. It is wider than two worlds: it holds even if honest watchers outnumber the liars, and its test shows only that both worlds give a mark. Such marks are no longer false alarms in the 10 rounds after the assumptions are back. |
+| The cause `step` for a trip | It let a lie pass `safe`. [That is mended](protection.md#the-judge). |
+| The cause `held` for the trip of a liar's own converter | A lie in messages alone can trip that one and pass, while the voltage stays inside its limits. |
+| An island may be away for 2 s in each takeover, and not in all together. | A run that is resumed often can be `held` with up to half of its rounds unrecorded. A load that steps in such a gap counts as run. |
+
+### Planted bugs
+
+Each was run against the test files of its own code, and not the whole suite.
+
+| code | planted | survived | has a test now |
+|---|---|---|---|
+| launcher and cells | 6 | 3 | 2 |
+| restoring | 6 | 2 | 2 |
+| orders | 6 | 1 | 1 |
+| gathering | 7 | 4 | 4 |
+| protection and its causes | 8 | 5 | 5 |
+
+No test notices a cell that starts its rounds before its first checkpoint is synced.

@@ -11,7 +11,7 @@ The rules ask whether equal shares at nominal voltage would do, and only if that
 |---|---|
 | A linear program in each round | Not built. It needs SciPy at run time, whose solver starts threads in a process that forks later, and a converter's limits make it a mixed-integer one. |
 | One load flow of the best case (chosen) | Raising a setpoint raises every voltage. So all free converters at their utmost give each bus its highest voltage at once, and NumPy solves all rounds together. It agrees with a linear program in the tests. |
-| That flow in place of the rules | Not done, as below. |
+| That flow as the only ground for `overload` and `weak_lines` | Done later, as below. |
 
 The best case looks one way at a time. It misses a grid that must be too high at one bus to be high enough at another, and it knows no dynamics. Both errors blame the controllers, as before.
 
@@ -19,7 +19,7 @@ At first the slack for `line_error` was a part of the whole sag, although only t
 
 ## Figures
 
-`python experiments/true_causes.py 91000000 2500` runs 2,500 new seeds of the fuzzer. I ran it before and after `spoof` began to move its converter. The second run also has the narrower slack.
+These are 2,500 seeds of the fuzzer, from 91000000. I ran them before and after `spoof` began to move its converter. The second run also has the narrower slack.
 
 | unsafe runs | before | after |
 |---|---|---|
@@ -33,8 +33,30 @@ Two shrunk scenarios had been sorted by the all-knowing controller beforehand. T
 
 ## The other error
 
-Do the rules give a cause to what could have been prevented? In 31 of the 137 runs of the second campaign with `overload` or `weak_lines`, no bus fails in the best case, in most of the rounds concerned.
-That is only an upper bound, since the best case may be unsafe the other way. So I tried a proof: an overload was no cause if the free converters could have let the voltage yield, with every bus and share well inside its limits.
-On eight of the likeliest seeds it changed one incident, and it is not in. In the clearest of them, a frozen converter was the one overloaded, and yielding would have made that worse.
+The rules also gave a cause to what could have been prevented. In 31 of 137 runs with `overload` or `weak_lines`, no bus failed in the best case. I first left that, since the best case may be unsafe the other way, and only said in the manual what the causes meant.
+But people read a cause as clearing the controllers, and the fuzzer passes such a run. So those two causes now need the best case to fail, and the rules only choose between their names.
 
-Dropping the rules would also blame controllers for a far bus that none of them can see. So the manual now says what those two causes mean: equal shares at nominal voltage would not have been safe.
+[true_causes.py](../experiments/true_causes.py) puts every 20th unsafe round to a linear program, which looks both ways. These are the 397 unsafe runs among 5,000 seeds from 140000000. *Savable* means that all voltages could have been 0.005 inside their limits.
+
+| rounds | the rules | with a proof |
+|---|---|---|
+| `overload` or `weak_lines`, and beyond saving | 9,246 | 9,032 |
+| `overload` or `weak_lines`, but savable | **722** | **4** |
+| no cause, and savable | 25 | 580 |
+| no cause, but beyond saving | 6 | 170 |
+| runs with an incident that has no cause | 6 | 65 |
+
+So the controller is unsafe without a cause in 1.3% of all seeds, ten times what was published. In 13 of those 65 runs, no sampled round without a cause was savable. The lines' stated error now counts against the proof, which was the reason in two of three such runs that I read.
+
+Each step by itself, on the first 200 of those runs:
+
+| change | gain |
+|---|---|
+| No slack for the free converters' sensors, and `line_error` on the strict side | `overload` or `weak_lines` in rounds that were only just savable fell from 86 to 8. |
+| Short strides in the load flow, and a held converter's own overload counts | Rounds beyond saving with no cause fell from 201 to 119. Some flows had swung between a converter's two limits. |
+
+My wrong guess was that the load flow leapt into a collapse in 172 rounds that the linear program called savable. The program was wrong in nearly all: it had pinned a held converter at a limit that its droop line did not ask for.
+
+`held`, `unseen` and `step` have no proof, and half of the rounds with `held` were savable. They stay, because the rescue needs the current of a converter that is down or has a broken sensor, which no controller has. The manual says so.
+
+The sag beside a frozen converter keeps its cause, which is true: once that converter has frozen in the sag, no setpoints help.

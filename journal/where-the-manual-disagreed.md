@@ -22,3 +22,18 @@ Most were a sentence that left out a condition. Those in bold were not, and are 
 | The attacker cannot choose an honest sensor's reading, but `false_data` does. | That node counts as compromised, as for a broken sensor. |
 | Isolation takes a median of 1 round, or up to 3. | The first is the virtual engine's. The README gives both. |
 | Each known issue has a test, but the limits of size have none. | Their section says so. |
+
+## A newcomer's reading, after the ledger
+
+The reader was a model that had the manual and no source. It did the tutorial, and then ran the 20 controllers of `gridsieve init`: resumed after SIGTERM and SIGKILL, and on three loopback hosts with a folder as the store, once with host 1 killed and once with host 0.
+The tutorial's verdicts were as printed. The three disturbed runs kept all seven promises, and their replays were identical. It did not try `--spread`, S3, ssh or hosts without `--store`.
+
+| the manual | the product | settled |
+|---|---|---|
+| An outage of over 2 s leaves no verdict, said the README, and Performance agreed. | An island had no owner for 30 s, and the run held. | Only the grid's time counts, which stops without an owner. Both sentences are mended. |
+| A cell is a group of hosts, or a set of islands. | One host ran two cells after a takeover. | Islands. The glossary also tells a run's store from a node's. |
+| `--out` must be new, except for a sweep or a host. | `--resume` uses a full one. | Commands names it. |
+| `gather` only reads. | After it, `--resume` printed `Inconclusive` and did not go on. | The manual says so where it offers `gather`. The message after SIGTERM offered it with no such warning. |
+| The progress line follows the slowest cell. | Host 0's does, and was silent for the 30 s. Host 2's counted on. | The page says whose line, and that it stops. |
+| Real time allows no round to be 25 rounds late. | The runs were `live in real time`, despite the waits. | Waits for a takeover or a resume do not count. |
+| The loopback trial stood under "without ssh", beside `--host-index`. | It works with and without that option. | The page says so. |

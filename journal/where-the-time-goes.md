@@ -97,3 +97,19 @@ The same four hosts ran 20 s of grid time, with 0.4.0 and 08dd2936 in turn, on t
 | p99 of the rounds to isolation | 7, 7, 5 | 5, 5.5, 5 |
 
 The pairs differ by 12%, 0% and 4%. The quietest pair shows no cost, but three such pairs cannot rule out one of several percent. Measure it again on a quiet machine before any speed work.
+
+## After the switch to the ledger
+
+The squall of 1,000 on 16 cores of one machine, at `--slowdown 1` with seed 70321. The two ran in turn, on a host with other tenants. All six held, with no false isolation.
+
+| | a3b90305 | f616640c, on the ledger and with the tape |
+|---|---|---|
+| µs for a controller's round | 117, 99, 117 | 103, 105, 114 |
+| seconds that the host kept its cores waiting | 5.9, 0.0, 2.6 | 0.1, 0.1, 1.5 |
+| % of rounds missed | 0.6, 0.2, 0.4 | 0.2, 0.5, 1.1 |
+| p99 of the rounds to isolation | 6.0, 5.3, 6.0 | 5.0, 6.3, 7.3 |
+| seconds to start | 8.9, 4.9, 5.2 | 5.6, 5.4, 5.8 |
+| seconds from the verdict to the exit | 2.7, 2.6, 2.9 | 2.8, 3.0, 2.8 |
+
+The lower median is the host's noise. The three runs that hardly waited give 99 against 103 and 105, so the ledger, the tape and sections together cost about 5%.
+The table of 20 hosts above has not been made again on the ledger.

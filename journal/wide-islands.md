@@ -25,7 +25,7 @@ Once is too little, since the tilt itself is in the difference. Twice needs no t
 **It must not apply to small islands.** I first made it general. On 252 paired seeds of the wide fuzzer, voltage estimates used over a tenth more of their tolerance in 15 and less in none, and one broke it.
 A load that moves one bus makes that node think that all have moved. In a small island, news replaces a reading within 27 rounds, so there is nothing to gain. It now applies where a turn outlasts a flood, which is from 67 nodes, and smaller islands keep their bits.
 
-## Result
+## After that
 
 At 24f4531a, 326 new islands ran: seeds 1000 to 1103, and 2000 to 2221. `agreement` was judged in at least 53% of each one's rounds, and held on 317, which is 97%. The target was 99%. No other promise broke.
 
@@ -36,4 +36,25 @@ All nine failures are among the 88 islands of 26 hops or more.
 | 7 | True shares were still 0.020 to 0.036 apart, 200 rounds after a quarter of the loads had stepped. |
 | 2 | Estimates were 0.005 and 0.007 apart after the start. |
 
-I traced none of the seven. My guess is that a share's error counts only as far as a neighbor shows it, so that it spreads along a long island as heat does. Nothing has been tried against that.
+## Shares on long islands
+
+I traced two of the seven. After the step, most nodes had moved by less than news, so the aim stayed old for some 80 rounds. All nodes then had an error of one sign.
+A node acts on an error only as far as a neighbor shows it, plus 0.004. Along a gentle tilt that is the same for all, so all moved alike, the voltage loop cancelled it, and the tilt stood still. Later the last of it went at that same slow pace.
+
+The table has the worst part of each tolerance that was used, on 16 seeds that had failed or nearly so. The first two rows are from 17 such seeds, 12 of them the same.
+
+| what counts beyond the neighbors' gap | failed | true shares | voltage estimates | share estimates |
+|---|---|---|---|---|
+| 0.004, as it was | 9 | 1.83 | 1.15 | 2.62 |
+| 0.008 | 2 | 0.85 | 1.13 | 1.22 |
+| 0.004, at twice the loop's gain | 3 | 1.31 | 1.00 | 0.87 |
+| **0.004 and an eighth of the error** | **0** | 0.85 | 0.94 | 0.83 |
+| 0.004 and 0.18 of it | 1 | 0.68 | 1.12 | 0.80 |
+| 0.004 and a quarter | 2 | 0.56 | 1.28 | 0.92 |
+| 0.004 and half | 5 | 0.56 | 1.24 | 1.08 |
+
+**I first took the second row, and was wrong.** On 172 new seeds it failed in 5, just as often as before. Any change reshuffles marginal seeds, so those that were picked for failing improve by chance. A larger constant still treats all nodes alike. A part of the error lets the worst move most.
+Too large a part lets the old aim move the voltage, whose estimates then agree late.
+
+With an eighth, 299 of 300 new islands held: seeds 4000 to 4299, of which 86 span 26 hops or more. `agreement` was judged in at least 53% of each one's rounds. In seed 4124, share estimates were 0.0051 apart in round 200.
+It applies from 67 nodes, as the rule above does, so smaller islands keep their bits.

@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Open, wholly or in part
 
+- [A late crash of a wrapped program was missed](a-late-crash-of-a-wrapped-program-was-missed.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
 - [With dynamics, a converter at a limit steered by a broken sensor](a-converter-at-a-limit-steered-by-a-broken-sensor.md)
@@ -211,6 +212,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A reinstatement that reaches some hosts late breaks `range`](a-late-reinstatement-breaks-range.md)
 - [A late replacement for host 0 called a new roll](a-late-replacement-for-host-0-called-a-new-roll.md)
 - [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
+- [A start that was killed left damage that no tape had](a-start-that-was-killed-left-damage-that-no-tape-had.md)
+- [An event ended while its island was joining](an-event-ended-while-its-island-was-joining.md)
+- [A trip that ran late was judged by its planned end](a-late-trip-was-judged-by-its-planned-end.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)
 - [A node held through an overload while a liar kept its only healthy neighbor joining](a-liar-keeps-a-node-holding.md)

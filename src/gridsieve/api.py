@@ -33,14 +33,14 @@ if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
     from gridsieve.runner.stepping import Simulation
     from gridsieve.tools.charts import Figure
-    from gridsieve.tools.compare import Comparison
 
-__all__ = ["Run", "build", "compare", "load", "open_run", "replay", "run", "save", "start"]
+__all__ = ["Run", "build", "load", "open_run", "replay", "run", "save", "start"]
 
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
 _NODE_COLUMNS = {
     "links": "a",
+    "protection": "part",
     **dict.fromkeys(("buses", "peaks", "own_loads", "equipment"), "bus"),
     **dict.fromkeys(("verdicts", "scores", "left_out"), "observer"),
 }
@@ -295,20 +295,6 @@ def _tell_last_breaks(progress: Findings, verdict: Verdict, told: set[tuple[str,
             progress.broken(
                 verdict.rounds_run, island, "", promise, "it broke before the run ended"
             )
-
-
-@beside_threads
-def compare(
-    first: Source | Run,
-    second: str | Path | Run | None = None,
-    *,
-    out: str | Path | None = None,
-    workers: int | None = None,
-) -> Comparison:
-    """Compare two runs, or a scenario or a run with the same seed less its attacks."""
-    from gridsieve.tools import compare
-
-    return compare.compare(first, second, out=out, workers=workers)
 
 
 @beside_threads

@@ -9,6 +9,7 @@ import pytest
 import gridsieve
 from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import HIJACKED, SUSPECT, Finding
+from gridsieve.engine.virtual import rehearsal
 
 PLUG_INS = Path(__file__).with_name("users_plug_ins.py")
 HIJACK = {"at": 300, "do": "hijack", "nodes": ["i/1"]}
@@ -137,6 +138,21 @@ def test_a_limit_that_comes_much_later_does_not_shrink_the_lie_before_that():
     events = [STEALTH | {"at": at, "until": at + 50} for at in (100, 750)]
     claims = run(events, f"{PLUG_INS}:Wary", 820).frame("claims")
     assert claims.query("round == 102")["est_share"].min() > 1.0
+
+
+@pytest.mark.parametrize(("rehearsed", "fate"), [(200, "isolated"), (10_000, "unnoticed")])
+def test_a_catch_after_the_rehearsed_rounds_is_not_taken_for_a_proof(monkeypatch, rehearsed, fate):
+    class Tightens(Average):
+        def judge(self, own, neighbor):
+            gap = abs(neighbor.message.est_share - own.est_share)
+            return Finding(HIJACKED, "far") if own.round > 400 and gap > 0.02 else None
+
+    monkeypatch.setattr(rehearsal, "_LONG", (10_000, rehearsed))
+    tables = {"rounds": 450, "island": [{"name": "i", "controllers": 3}]}
+    tables |= {"event": [STEALTH | {"at": 100}], "control": {"policy": Tightens}}
+    verdict = gridsieve.run(tables, engine="virtual", report=False).verdict
+    said = "fitted to the detector only until round 300" in " ".join(verdict.notes)
+    assert (verdict.liars[0].fate, said) == (fate, fate == "isolated")
 
 
 def test_a_detector_may_need_a_round_from_long_before_the_lie():

@@ -111,6 +111,25 @@ def test_nor_does_a_slow_voltage_loop_give_it_away(times, lie):
     assert alarms(done) == []
 
 
+@pytest.mark.parametrize("lie", [{"share": 0.2}, {"voltage": 0.002, "shape": "sine", "hz": 1}])
+def test_sensors_that_read_in_steps_are_off_by_whole_steps(tmp_path, lie):
+    (path := tmp_path / "mine.py").write_text(
+        PLUG_INS
+        + """
+class Counter(Screened):
+    def judge(self, own, neighbor):
+        amperes = neighbor.message.share * self.site.grid.ratings[neighbor.index] / 0.38
+        counts = amperes, 3800 * neighbor.message.voltage
+        if any(abs(each - round(each)) > 1e-6 for each in counts):
+            return Finding(SUSPECT, "it reads between two steps")
+"""
+    )
+    sheet = {"sensors": {"resolution_a": 1, "resolution_v": 0.1}, "converters": {"lag_ms": 20}}
+    done = run(f"{path}:Counter", hijacks(TIMES["it starts and ends"], **lie), **sheet)
+    assert alarms(done) == []
+    assert [liar.fate for liar in done.verdict.liars] == ["unnoticed"]
+
+
 def test_a_false_share_is_a_load_that_the_others_carry():
     done = run("screened", hijacks([{"at": 100, "until": 300}], share=0.2), 450)
     shares = done.frame("plant").pivot(index="round", columns="node", values="share")

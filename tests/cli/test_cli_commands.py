@@ -16,6 +16,7 @@ from gridsieve import api, cli
 from gridsieve.cli import verdict as words
 from gridsieve.cli.progress import RunBar
 from gridsieve.judge import PROMISES
+from gridsieve.records.observations import Marked
 
 VIRTUAL = ("--engine", "virtual", "--no-report")
 
@@ -193,3 +194,12 @@ def test_init_and_expand_write_scenarios_that_load(shell):
     drawn = gridsieve.load(shell.folder / "scenario.toml", seed=4)
     assert gridsieve.load(shell.folder / "full.toml") == drawn
     assert "rating_kw" in (shell.folder / "full.toml").read_text()
+
+
+def test_the_bar_counts_an_isolation_that_an_honest_node_has_reloaded():
+    lie = {"at": 5, "do": "hijack", "nodes": ["isle/1"], "attack": "random"}
+    bar = RunBar(gridsieve.build({"island": [{"name": "isle"}], "event": [lie]}), "live")
+    links = ("isle/0", "isle/1"), ("isle/2", "isle/1"), ("isle/1", "isle/3")
+    bar.news([Marked(90, *link, "hijacked", "stored") for link in links])
+    bar.advanced(91)
+    assert bar.remark == ", 1 node isolated"

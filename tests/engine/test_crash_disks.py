@@ -130,15 +130,17 @@ def test_a_node_on_an_empty_disk_stores_only_the_orders_that_still_count(tmp_pat
     assert [Record(signed).round for signed in stored] == [39, 39]
 
 
-@pytest.mark.parametrize("disk", ["keep", "old", "empty"])
-def test_a_drive_dates_each_write_later_than_the_last_whatever_it_has_lost(disk):
-    drive, dates = Drive.simulated(), []
-    drive.on_sync = dates.append
-    for rounds in [0, 5, 5, 9], [20, 20]:
-        opened = drive.mount()
-        for round in rounds:
-            opened.write(round, 1.0, [])
-            drive.sync(opened)
-            assert dates[-1] == store.date(*store.last_write(drive.file.read()))
-        drive.crash(disk, 1)
-    assert dates == sorted(set(dates)) and len(dates) == 6
+@pytest.mark.parametrize("drive", ["real"], indirect=True)
+@pytest.mark.parametrize(
+    "disks", [[("damaged", 1)], [("unsynced", 1), ("keep", 2), ("damaged", 3)]]
+)
+def test_a_start_changes_its_store_only_once_the_tape_has_that(drive, disks, tmp_path):
+    before, noted = drive.file.read(), []
+    starting = real_drive(tmp_path)
+    starting.crash_at_once(disks, tmp_path / "draft", lambda: noted.append(starting.file.read()))
+    after = starting.file.read()
+    starting.file.replace(before)
+    for disk, seed in disks:
+        starting.crash(disk, seed)
+    assert noted == [before] and before != after == starting.file.read()
+    starting.close()

@@ -46,8 +46,7 @@ int fdatasync(int descriptor) {
 class Rig:
     def __init__(self, *events, first=math.nan):
         self.disk = ctypes.PyDLL(os.environ["LD_PRELOAD"])  # whose calls keep the GIL
-        self.drive, self.dates = Drive.real(Path.cwd(), A, Path.cwd() / "a", "a run"), []
-        self.drive.on_sync = self.dates.append
+        self.drive = Drive.real(Path.cwd(), A, Path.cwd() / "a", "a run")
         faults = [{"at": 10, "do": "disk", "nodes": [A]} | event for event in events]
         kit = outfit.kits(five(*faults), b"secret")[0]
         self.clock = clock.SharedClock(memory_file("clock", clock.SIZE), True)
@@ -74,7 +73,7 @@ def a_hung_sync_needs_no_gil_stops_no_round_and_confirms_nothing():
     rig.commit(5, 1.01, b"notice")
     rig.disk.await_sync()
     assert rig.writer.poll(6) is rig.writer.poll(6, time.monotonic() + 0.02) is None
-    assert rig.writer.ended_at == math.inf and not rig.dates
+    assert rig.writer.ended_at == math.inf
     assert rig.after("keep") == (1.01, [b"notice"], False)
     assert rig.after("unsynced") == (None, [], False)
 
@@ -84,7 +83,7 @@ def what_is_confirmed_outlasts_a_power_loss():
     for round, synced in (5, True), (6, True), (10, False):
         rig.commit(round, float(round), b"%d" % round)
         assert rig.wait(round) is synced
-    assert len(rig.dates) == 2 and rig.writer.ended_at < math.inf
+    assert rig.writer.ended_at < math.inf
     assert rig.after("unsynced") == (6.0, [b"5", b"6"], False)
     assert rig.after("old") == (5.0, [b"5"], False)
 
@@ -93,7 +92,7 @@ def a_commit_that_was_made_ahead_is_confirmed_at_once_and_no_other():
     rig = Rig(first=1.0)
     rig.disk.hold()
     rig.commit(3, 1.0)
-    assert rig.writer.poll(3) is True and len(rig.dates) == 1
+    assert rig.writer.poll(3) is True
     rig.commit(4, 1.0, b"notice")
     rig.disk.await_sync()
     assert rig.writer.poll(4) is None
@@ -151,7 +150,7 @@ def a_failed_sync_is_never_confirmed():
     for round in 5, 6:
         with pytest.raises(SimulatorError, match=f"state/{A}/store: Input/output error"):
             rig.wait(round)
-    assert not rig.dates and rig.after("unsynced") == (None, [], False)
+    assert rig.after("unsynced") == (None, [], False)
 
 
 def the_thread_takes_nothing_that_could_change_under_it():

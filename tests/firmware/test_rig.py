@@ -93,6 +93,19 @@ def test_only_the_round_of_a_lost_answer_is_without_the_rig(gateway):
     assert [(one.round, one.until) for one in seen if isinstance(one, NoRig)] == [(20, 21)]
 
 
+def test_a_loads_ammeter_is_recorded_as_what_it_adds_to_the_stated_load(gateway):
+    registers = tomllib.loads((EXAMPLE / "rig.toml").read_text())["rig"]["registers"]
+    registers += [{"bus": "b", "signal": "load", "address": 6}]  # as much as its converter gives
+    scenario = load(**{"rig.port": gateway.port, "rig.registers": registers})
+    assert gridsieve.build(tomllib.loads(gridsieve.scenario.dumps(scenario))) == scenario
+    rig = RigModel(scenario, scenario.rig, lambda: 0, [].append)
+    with closing(rig._device):
+        assert rig.step(0)
+    expected = np.zeros((3, 5))
+    expected[1, 1] = rig.state.share[1] * 30 - rig.state.voltage[1] * 380**2 / 14 / 1000
+    assert list(rig.state.own_loads) == pytest.approx(expected.ravel()) and expected.any()
+
+
 def test_a_foreign_setpoint_of_one_poll_costs_that_sample_and_is_overwritten(gateway):
     scenario, seen, fresh = load(**{"rig.port": gateway.port, "rig.timeout_s": 10}), [], []
     rig = RigModel(scenario, scenario.rig, lambda: len(fresh), seen.append)

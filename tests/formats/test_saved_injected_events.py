@@ -8,17 +8,15 @@ import pyarrow.parquet as pq
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.gathering.gather import gather
+from gridsieve.legacy.hostlogs.segment import Injected
 from gridsieve.legacy.injected import upgrade_injected
-from gridsieve.records.orders import Injected
 
 SAMPLE = Path(__file__).with_name("injected-2")
 
 
 def test_its_logs_give_the_events_and_lies_that_its_release_found(tmp_path):
     first, second = (shutil.copytree(SAMPLE / name, tmp_path / name) for name in ("host0", "host1"))
-    assert PartFile(first).saved and PartFile(second / "host-1").saved
     assert not gather(first, [second]).failures
     now, then = (
         scenarios.read_resolved(at / "scenario.toml") for at in (first, SAMPLE / "gathered")

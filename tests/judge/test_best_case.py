@@ -5,7 +5,7 @@ import pytest
 from judge_rigs import calm, event, island
 from scipy.optimize import linprog
 
-from gridsieve.judge import causes, chunks
+from gridsieve.judge import chunks
 from gridsieve.judge.best_case import best_case
 from gridsieve.judge.load_flow import flows
 from gridsieve.judge.setting import Setting
@@ -51,18 +51,12 @@ def test_it_agrees_with_a_linear_program(tmp_path, scale, is_possible):
 
 
 @pytest.mark.parametrize(("scale", "cause"), [(3.0, None), (4.3, "overload")])
-def test_a_sag_that_hides_an_overload_has_that_cause(tmp_path, monkeypatch, scale, cause):
+def test_a_sag_that_hides_an_overload_has_that_cause(tmp_path, scale, cause):
     """The deeper the sag, the more the frozen converters give, and the less is left to the rest."""
     run = frozen_pair(tmp_path / "run", scale)
     run.set("plant", "round >= 250", voltage=0.92, share=0.9)
     run.set("plant", "round >= 250 and node in ['i/1', 'i/3']", share=0.99)
     run.set("buses", "round >= 250", voltage=0.92)
 
-    def found():
-        return next(
-            one for one in run.judge().incidents if one.node == "i/far" and one.breaks
-        ).cause
-
-    assert found() == cause
-    monkeypatch.setattr(causes, "_forced", lambda *_: -1)
-    assert found() is None
+    far = next(one for one in run.judge().incidents if one.node == "i/far" and one.breaks)
+    assert far.cause == cause

@@ -191,3 +191,62 @@ def test_unsafe_rounds_add_up_across_the_end_of_that_start_up(still, length, sta
     still.add_event(507, "trip", "i/2", until=540)
     still.measure("no_plant", 319, 320, *(f"i/{index}" for index in range(8)), detail="afresh")
     assert still.judge().exit_code == status
+
+
+def take_over(run, *gaps):
+    """As if the island had gone on after each of these rounds, which its log lacks."""
+    nodes, firsts = [f"i/{index}" for index in range(8)], [0, *(until for _, until in gaps)]
+    untils = [*(first for first, _ in gaps), run.judge().rounds]
+    epochs = [
+        {"first_round": first, "until": until, "hosts": ["h"]}
+        for first, until in zip(firsts, untils, strict=True)
+    ]
+    run.info(cells=[{"hosts": [0], "islands": ["i"], "epochs": epochs}])
+    for first, until in gaps:
+        if first < until:
+            lose(run, "i", first, until)
+        else:
+            run.measure("skipped", until - 1, until, *nodes)
+            run.measure("no_plant", until - 1, until, *nodes)
+    return run.judge()
+
+
+@pytest.mark.parametrize(
+    ("gaps", "status"),
+    [
+        ([(80, 230), (400, 550)], 0),
+        ([(80, 281)], 3),
+        ([(10, 160), (200, 350), (400, 550)], 3),  # most of its rounds
+    ],
+)
+def test_each_takeover_may_skip_2_s(still, gaps, status):
+    assert take_over(still, *gaps).exit_code == status
+
+
+@pytest.mark.parametrize(
+    ("brief", "gap", "status"),
+    [
+        (event(300, "load", "i/0", scale=1.1), (290, 320), 0),
+        (event(300, "trip", "i/0", until=350), (340, 360), 0),
+        (event(300, "trip", "i/0", until=350), (290, 349), 0),
+        (event(300, "trip", "i/0", until=350), (290, 350), 3),
+        (event(300, "trip", "i/0", until=301), (301, 301), 0),
+        (event(300, "cut", "i/0", until=301), (301, 301), 0),
+        (event(300, "cut", "i/0", until=350), (290, 320), 0),
+        (event(300, "cut", "i/0", until=350), (290, 350), 3),
+    ],
+)
+def test_an_event_has_run_if_it_is_in_force_before_or_after_a_takeover(
+    tmp_path, brief, gap, status
+):
+    run = calm(tmp_path / "run", brief, expect={"held": ["range"]})
+    verdict = take_over(run, gap)
+    assert bool(verdict.inconclusive) == bool(status)
+    assert all(one.met for one in verdict.gate.expectations) == (not status)
+
+
+@pytest.mark.parametrize(("next_row", "status"), [(320, 3), (321, 0)])
+def test_and_so_has_a_row_of_a_profile(tmp_path, next_row, status):
+    rows = {"rounds": [0, 300, next_row], "values": [1.0, 1.05, 1.0]}
+    run = calm(tmp_path / "run", series=[{"drives": "factor", "nodes": ["i/0"], **rows}])
+    assert take_over(run, (290, 320)).exit_code == status

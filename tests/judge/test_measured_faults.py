@@ -8,8 +8,10 @@ from judge_rigs import Folder, broken, calm, event
 from judge_spoiling import ISOLATION, fails, holds, inconclusive, pair, rows
 
 from gridsieve import judge
-from gridsieve.engine.live.recorder import survey
+from gridsieve.engine.live import restoring
 from gridsieve.records.observations import ByKind, StoreFound
+from gridsieve.records.saved import IslandState
+from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Event
 from gridsieve.tools.explain import explain
 
@@ -251,11 +253,14 @@ def test_a_host_may_come_back_on_a_disk_that_is_not_whole(run, disk):
     assert ("durable", "a restart reloads isolations") in broken(run.judge())
 
 
-def test_a_host_that_rejoins_says_which_stores_are_damaged(run):
+def test_a_new_epoch_says_which_stores_are_damaged(run):
     data = bytearray(run.store("isle/6").read_bytes())
     data[8230] ^= 1
-    run.store("isle/6").write_bytes(data)
-    seen = survey(run.path, ["isle/6", "isle/7"], 0)
+    scenario = read_resolved(run.path / "scenario.toml")
+    state = IslandState(0, scenario.islands[0])
+    state.replace(6, bytes(data))
+    state.replace(7, run.store("isle/7").read_bytes())
+    seen = restoring.found(scenario, [state], 100)
     assert [one.node for one in ByKind(seen)[StoreFound] if one.damaged] == ["isle/6"]
 
 

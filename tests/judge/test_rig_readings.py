@@ -6,9 +6,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 from judge_rigs import broken, event, record
+from msgspec.structs import replace
 
 from gridsieve import scenario
 from gridsieve.control.screened import Screened
+from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Expect, Register
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "firmware" / "rig.toml"
@@ -18,16 +20,35 @@ BENCH = [f"bench/{bus}" for bus in "abcde"]
 NOISY = {"current_noise": 0.005}
 
 
-def as_rig(out, *loads, flags=(), **tables):
-    """Its records hold no truth, and its scenario does not tell how its loads were switched."""
+def ammeter_readings(run, plant, metered):
+    plan = scenario.read_resolved(run.path / "scenario.toml")
+    stated = conditions(replace(plan, events=[]), plan.islands[0], 0, 1).resistance_kw[0]
+    true = conditions(plan, plan.islands[0], 0, plan.rounds).resistance_kw
+    bus = plant.node.astype(str).map(BENCH.index)
+    kw = (true[plant["round"], bus] * plant.voltage / 0.38).round() * 0.38
+    beyond = (kw - stated[bus] * plant.sensed_voltage) * bus.isin(map("abcde".index, metered))
+    rows = plant[["round", "node"]].rename(columns={"node": "bus"})
+    return rows.assign(power_kw=0.0, current_kw=beyond, resistance_kw=0.0)
+
+
+def as_rig(out, *loads, flags=(), metered="abcde", **tables):
+    """Its records hold no truth, and its scenario does not tell how its loads were switched.
+
+    The loads of the ``metered`` buses have ammeters, which read in steps of 1 A.
+    """
     plain = tomllib.loads(EXAMPLE.read_text()) | {"event": [*loads]} | tables
     run = record(out / "run", {key: plain[key] for key in plain.keys() - {"rig", "expect"}})
     plant = run.read("plant")
     run.write("plant", plant.assign(voltage=plant.sensed_voltage, share=plant.sensed_share))
     run.write("events", run.read("events")[:0])
+    if metered:
+        ammeter_readings(run, plant, metered).to_parquet(run.path / "own_loads.parquet")
 
     def change(plan):
         plan.events, plan.rig = [], scenario.load(EXAMPLE).rig
+        plan.islands[0].own_loads = bool(metered)
+        for address, bus in enumerate(metered, 15):
+            plan.rig.registers.append(Register(bus=bus, signal="load", address=address))
         for address, flag in enumerate(flags, 20):
             plan.rig.registers.append(Register(bus="b", signal=flag, address=address))
 
@@ -51,7 +72,36 @@ def test_a_load_that_is_switched_at_the_bench_is_a_stir(tmp_path, sensors, scale
     verdict = as_rig(tmp_path, *steps, sensors=sensors).judge()
     assert (verdict.status, verdict.promises["agreement"]) == ("held", "held")
     assert 0.3 < verdict.judged["agreement"] <= 0.5
+
+
+@pytest.mark.parametrize("metered", ["", "bcde"])
+def test_without_its_ammeter_it_leaves_the_verdict_open(tmp_path, metered):
+    verdict = as_rig(tmp_path, event(400, "load", "bench/a", scale=1.5), metered=metered).judge()
+    assert (verdict.status, verdict.promises["agreement"]) == ("inconclusive", "inconclusive")
+    assert "a rig's `load`" in verdict.inconclusive[0]
+
+
+def test_a_rig_that_rings_is_never_held(tmp_path):
+    """From round 450 on, a filter at one bus draws what a pulsing load would."""
+    pulses = [event(at, "load", "bench/a", scale=1 + at % 2) for at in range(451, 800)]
+    (tmp_path / "bare").mkdir()
+    assert as_rig(tmp_path / "bare", *pulses, metered="").judge().status == "inconclusive"
+    run = as_rig(tmp_path, *pulses)
+    assert run.judge().status == "held"
+    run.set("own_loads", "round > 450", current_kw=0.0)
+    verdict = run.judge()
+    assert verdict.promises["agreement"] == "broken"
     assert any("moved as if a load had" in note for note in verdict.notes)
+
+
+def test_a_load_that_may_have_moved_lifts_no_limit_of_safe_or_stale(tmp_path):
+    step = event(400, "load", "bench/a", scale=1.5)
+    run = as_rig(tmp_path, step, metered="", network={"loss": 0.05})
+    run.mark(500, "bench/a", "bench/b", "suspect")
+    run.mark(501, "bench/a", "bench/b", "trusted")
+    run.set("plant", "round == 500 and node == 'bench/b'", voltage=0.94)
+    promises = run.judge().promises
+    assert (promises["safe"], promises["stale"]) == ("inconclusive", "inconclusive")
 
 
 @pytest.mark.parametrize("scales", [{}, CHANGEOVER], ids=["at rest", "changeover"])

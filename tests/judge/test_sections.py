@@ -191,6 +191,56 @@ def test_a_controller_that_believes_one_liar_about_a_breaker_is_broken(tmp_path)
     assert left(run.judge()) == set() and run.judge().promises["agreement"] == "broken"
 
 
+def test_a_byzantine_that_signs_false_contacts_is_a_false_watcher(tmp_path):
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d", "e"]
+    liar = event(100, "hijack", "i/d", attack="byzantine", options={"first": {"contacts": "hide"}})
+    assert "watchers" in left(sail(tmp_path, TIE, liar, isle=isle).judge())
+
+
+@pytest.mark.parametrize("reinstated", [False, True])
+def test_two_liars_that_outvote_a_watcher_look_like_its_own_broken_contact(tmp_path, reinstated):
+    """Only d, e and f watch the tie. Whether it is open, and f is stuck, is more than f can see."""
+    isle = ship()
+    isle["lines"][6]["watchers"] = ["d", "e", "f"]
+    stuck = event(100, "sensor", "i/f", sensor="contact", fault="stuck")
+    worlds = {"stuck": [stuck, TIE], "misled": [lies("feign", "i/d", "i/e", at=220)]}
+    same = {"isle": isle, "network": {"loss": 0.05}}
+    runs = {name: calm(tmp_path / name, *events, **same) for name, events in worlds.items()}
+    told = "subject == 'i/f' and observer == 'i/a' and verdict == 'faulty'"
+    own, misled = (run.read("verdicts").query(told)["round"].min() for run in runs.values())
+    assert max(own, misled) < 230
+    run = runs["misled"]
+    if reinstated:  # f's word is still on its way
+        run.add_event(int(misled), "reinstate", "i/d")
+    verdict = run.judge()
+    assert (verdict.promises["stale"], verdict.false_alarms) == ("held", 0)
+    assert {one.excuse for one in verdict.findings["stale"].excused} == {"misled"}
+
+
+def test_one_liar_about_a_breaker_excuses_no_mark(tmp_path):
+    others = event(100, "hijack", "i/b", attack="constant", share=0.0)
+    run = sail(tmp_path, TIE, others, lies("hide", "i/d"))
+    run.set("rounds", rows("i/f", 299), status="sensor_fault")
+    run.mark(300, "i/a", "i/f", "faulty")
+    assert ("stale", "switching is not blamed") in broken(run.judge())
+
+
+@pytest.mark.parametrize(("watchers", "due"), [("def", True), ("de", False)])
+def test_a_feigned_opening_must_be_named_once_over_f_neighbors_see_it(tmp_path, watchers, due):
+    isle = ship()
+    for line in isle["lines"]:
+        line["watchers"] = list(watchers)
+    run = calm(tmp_path / "run", lies("feign", "i/d"), isle=isle)
+    holds(run)
+    if due:
+        assert run.judge().promises["caught"] == "held"
+        run.drop("verdicts", "subject == 'i/d' and observer == 'i/a' and verdict == 'suspect'")
+        fails(run, "caught", "rounds until a feigned opening is named")
+    else:
+        assert run.judge().promises["caught"] == "not_exercised"
+
+
 def test_a_section_is_outvoted_by_itself(tmp_path):
     liars = event(100, "hijack", "i/d", "i/e", attack="constant", share=0.0)
     run = sail(tmp_path, TIE, liars, control={"f": 2})

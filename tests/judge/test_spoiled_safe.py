@@ -111,8 +111,8 @@ def test_a_bus_without_a_converter_counts(tmp_path):
 EVERYBODY = [f"i/{at}" for at in range(8)]  # 400 kW of converters, and 167 kW of loads
 
 
-@pytest.mark.parametrize(("scale", "expected"), [(2.28, "overload"), (2.27, None)])
-def test_overload_is_when_equal_shares_would_be_over_95_percent(still, scale, expected):
+@pytest.mark.parametrize(("scale", "expected"), [(2.52, "overload"), (2.45, None), (2.28, None)])
+def test_overload_is_when_even_the_highest_voltage_would_not_do(still, scale, expected):
     still.add_event(0, "load", *EVERYBODY, scale=scale)
     still.set("plant", rows("i/1", 300), share=1.1)
     assert cause(still, "i/1", "share") == expected
@@ -126,7 +126,7 @@ def test_currents_that_a_sag_has_raised_are_no_overload(still):
 
 @pytest.mark.parametrize(("voltage", "expected"), [(1.0, "overload"), (1.04, None)])
 def test_nor_is_what_a_swell_takes_from_a_frozen_converter(still, voltage, expected):
-    still.add_event(0, "load", *EVERYBODY, scale=2.1)
+    still.add_event(0, "load", *EVERYBODY, scale=2.3)
     still.add_event(0, "disk", "i/2", fault="full")
     still.set("plant", "round == 300", voltage=voltage, share=1.01)
     still.set("plant", rows("i/2", 300), share=0.0)
@@ -136,7 +136,7 @@ def test_nor_is_what_a_swell_takes_from_a_frozen_converter(still, voltage, expec
 def test_each_converter_carries_only_what_its_own_limit_allows(still):
     still.set("plant", rows("i/1", 300), share=1.4)
     assert cause(still, "i/1", "share") is None
-    still.add_event(0, "limit", *EVERYBODY[2:], max_kw=11.0)
+    still.add_event(0, "limit", *EVERYBODY[2:], max_kw=9.0)
     assert cause(still, "i/1", "share") == "overload"
 
 
@@ -214,15 +214,15 @@ def test_a_bus_is_unseen_if_only_those_cut_off_have_room(still, beside, expected
     assert cause(still, "i/1", "voltage") == expected
 
 
-@pytest.mark.parametrize(("ohm", "expected"), [(0.26, None), (0.28, "weak_lines")])
-def test_lines_are_weak_if_equal_shares_leave_a_bus_near_a_limit(tmp_path, ohm, expected):
+@pytest.mark.parametrize(("ohm", "expected"), [(0.28, None), (0.65, None), (0.69, "weak_lines")])
+def test_lines_are_weak_if_they_drop_more_than_the_limits_span(tmp_path, ohm, expected):
     isle = {
         "name": "i",
         "buses": [{"name": "a", "rating_kw": 50}, {"name": "b", "rating_kw": 50}],
         "lines": [{"from": "a", "to": "b", "ohm": 1e-3}, {"from": "b", "to": "far", "ohm": ohm}],
         "links": [["a", "b"]],
     }
-    isle["buses"].append({"name": "far", "load_a": 56.0})  # 4% of 380 V falls across 0.271 ohm
+    isle["buses"].append({"name": "far", "load_a": 56.0})  # 10% of 380 V falls across 0.679 ohm
     run = calm(tmp_path / "run", rounds=230, isle=isle, sensors={"line_error": 0.0})
     run.set("buses", "round == 220", voltage=0.94)
     assert cause(run, "i/far", "voltage") == expected
@@ -246,7 +246,7 @@ def test_an_incident_has_a_cause_if_its_other_rounds_would_break_nothing(still, 
 
 
 def test_an_overload_explains_a_sag_but_no_swell(tmp_path):
-    run = calm(tmp_path / "run", rounds=300, isle=island("i", 4, load_kw=48))
+    run = calm(tmp_path / "run", rounds=300, isle=island("i", 4, load_kw=53))
     for voltage, expected in ((0.94, "overload"), (1.06, None)):
         run.set("plant", rows("i/1", 220, 260), voltage=voltage)
         assert cause(run, "i/1", "voltage") == expected

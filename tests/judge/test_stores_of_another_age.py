@@ -10,7 +10,7 @@ from gridsieve.records.files import RealFile
 from gridsieve.records.rounding import rounded
 from gridsieve.runfolder import manifest
 from gridsieve.system import folders
-from gridsieve.tools.explain import explain
+from gridsieve.tools.explain import account, explain
 
 LIAR, OBSERVER = "i/3", "i/4"
 NODES = [f"i/{at}" for at in range(8)]
@@ -104,19 +104,19 @@ def test_stores_that_arrive_before_their_keys_are_not_called_altered(tmp_path):
         assert explain(run.path, LIAR).exit_code == 3
 
 
-def test_a_run_that_ends_while_its_logs_are_listed_is_explained_from_its_tables(
+def test_a_run_that_ends_while_its_ledger_is_read_is_explained_from_its_tables(
     tmp_path, monkeypatch
 ):
     run = calm(tmp_path / "run", HIJACK, rounds=100)
     (run.path / manifest.FILE_NAME).unlink(missing_ok=True)
-    path, entries = log.Log(run.path, 0, 0, sync=False).path, log.entries
+    path, read_ledger = log.Log(run.path, 0, sync=False).path, account.read_ledger
 
-    def end_first(listed):
+    def end_first(folder):
         manifest.write(run.path, sync=False)
         path.unlink()
-        return entries(listed)
+        return read_ledger(folder)
 
-    monkeypatch.setattr(log, "entries", end_first)
+    monkeypatch.setattr(account, "read_ledger", end_first)
     assert explain(run.path, LIAR).exit_code == 0
 
 

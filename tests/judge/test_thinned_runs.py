@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from judge_rigs import calm, event, island, record
 
+import gridsieve
 from gridsieve import api, judge, scenario
 from gridsieve.control.controller import Controller
 from gridsieve.gathering.thinning import NEAR_ROUNDS, far_from
@@ -167,7 +168,7 @@ def test_compare_finds_the_same_harm_under_a_budget(tmp_path):
     lie = event(3000, "hijack", "i/0", until=3200, attack="constant", share=0.0)
     soak = {"rounds": 7000, "isle": island("i", 4), "control": {"policy": "average"}}
     whole, thinned = (
-        api.compare(calm(tmp_path / str(gb), lie, **soak, disk_budget_gb=gb).path, workers=1)
+        gridsieve.compare(calm(tmp_path / str(gb), lie, **soak, disk_budget_gb=gb).path, workers=1)
         for gb in (1.0, 1e-4)
     )
     assert (thinned.voltage, thinned.added_unsafe_s) == (whole.voltage, whole.added_unsafe_s)

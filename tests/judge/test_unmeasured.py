@@ -3,6 +3,7 @@
 import pytest
 from judge_rigs import calm, event
 
+import gridsieve
 from gridsieve import api
 from gridsieve.judge.verdict import Excursion
 
@@ -15,7 +16,7 @@ def test_no_round_of_start_up_is_called_safe(tmp_path, rounds, unsafe, status):
     verdict = run.judge()
     assert verdict.harm.unsafe_rounds == verdict.islands[0].harm.unsafe_rounds == unsafe
     assert verdict.exit_code == status
-    compared = api.compare(run.path, workers=1)
+    compared = gridsieve.compare(run.path, workers=1)
     assert compared.added_unsafe_s == compared.runs[0].unsafe_s == unsafe
 
 

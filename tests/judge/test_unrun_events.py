@@ -3,8 +3,7 @@
 import pytest
 from judge_rigs import calm, event
 
-from gridsieve.gathering.history import History
-from gridsieve.gathering.outlines import Outlines
+from gridsieve.records.history import with_its_end
 from gridsieve.scenario import dumps, from_dict, read_resolved
 
 
@@ -28,7 +27,7 @@ def test_a_stopped_run_keeps_the_rows_of_a_profile_that_its_verdict_needs(tmp_pa
     series = {"drives": "factor", "nodes": ["i/0"], "rounds": [2000, 2500], "values": [1.1, 3.0]}
     tables = {"open_ended": True, "island": [{"name": "i", "controllers": 8}]}
     plan = from_dict(tables | gate | {"series": [series | {"compress": 3600}]})
-    (tmp_path / "scenario.toml").write_text(dumps(History(Outlines()).as_run(plan)))
+    (tmp_path / "scenario.toml").write_text(dumps(with_its_end(plan, 0)))
     (kept,) = read_resolved(tmp_path / "scenario.toml").series
     assert memoryview(kept.rounds).cast("i").tolist() == series["rounds"][:rows]
     assert kept.compress == 3600

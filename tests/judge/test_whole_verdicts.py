@@ -269,16 +269,18 @@ def test_an_estimate_is_back_in_range_soon_after_a_false_majority_is_reinstated(
     assert verdict.promises["range"] == "held"
 
 
-def test_weak_lines_are_seen_beside_a_converter_that_is_not_free(tmp_path):
-    """With i/0 on its droop line, equal shares leave the far end at 0.937."""
+@pytest.mark.parametrize(("ohm", "cause"), [(0.2, None), (2, "weak_lines")])
+def test_weak_lines_are_seen_beside_a_converter_that_is_not_free(tmp_path, ohm, cause):
+    """Equal shares leave the far end too low. Unequal ones need not, if its line is strong."""
     isle = island("i", 6) | {"droop": 0.02}
     isle["lines"] = [line | {"ohm": 0.2} for line in isle["lines"][:-1]]
+    isle["lines"][-1]["ohm"] = ohm
     for bus, load_kw in zip(isle["buses"], (20, 44, 44, 44, 44, 40), strict=True):
         bus["load_kw"] = load_kw
     drive = event(100, "hijack", "i/0", attack="drive", options={"setpoint": 1.06})
     step = event(150, "load", "i/5", scale=1.6)
     verdict = calm(tmp_path / "run", drive, step, rounds=500, isle=isle).judge()
-    assert {one.cause for one in verdict.incidents if one.breaks} == {"weak_lines"}
+    assert {one.cause for one in verdict.incidents if one.breaks} == {cause}
 
 
 @pytest.mark.parametrize(
@@ -294,7 +296,7 @@ def test_an_overload_is_seen_beside_a_large_compromised_converter(tmp_path, faul
         bus |= {"rating_kw": kw, "load_kw": kw / 2}
     events = (
         {"at": 200, "nodes": ["i/2"], **fault},
-        event(250, "load", "i/0", "i/1", "i/2", scale=2.1),
+        event(250, "load", "i/0", "i/1", "i/2", scale=2.3),
     )
     verdict = calm(tmp_path / "run", *events, isle=isle).judge()
     assert {one.cause for one in verdict.incidents if one.breaks} == {"overload"}

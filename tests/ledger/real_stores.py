@@ -11,6 +11,8 @@ import sys
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 
+from simulated_launcher import join
+
 from gridsieve.errors import SimulatorError, Superseded
 from gridsieve.ledger import transport
 from gridsieve.ledger.disk import SqliteDisk
@@ -40,12 +42,12 @@ async def opened(spec, ledger):
     else:
         with ExitStack() as exits:
             disk = exits.enter_context(closing(SqliteDisk(Path(spec["disk"]) / "registers.db")))
-            network = exits.enter_context(closing(transport.TcpNetwork(SECRET)))
+            network = exits.enter_context(closing(transport.TcpNetwork(SECRET, locate)))
             address, _, port = host.partition(":")
             listener = exits.enter_context(socket.create_server((address, int(port))))
             me = Voter(host, disk.id, writer)
             store = HostsStore(me, spec["hosts"], ledger, disk, network)
-            tasks = [transport.serve(listener, SECRET, store.answer), _repair(store)]
+            tasks = [transport.serve(listener, SECRET, store.answer, _echo, set()), _repair(store)]
             tasks = [asyncio.create_task(one) for one in tasks]
             try:
                 yield store, me
@@ -54,6 +56,17 @@ async def opened(spec, ledger):
                     task.cancel()
                 await asyncio.wait(tasks)
                 await store.close()
+
+
+async def locate(host):
+    address, _, port = host.partition(":")
+    return address, int(port)
+
+
+async def _echo(call):
+    if call.topic != "echo":
+        raise LookupError(f"nobody serves {call.topic}")
+    return call.body
 
 
 async def _repair(store):
@@ -105,7 +118,7 @@ async def run(spec):
         while ledger.verdict is None:
             member = Member(os.urandom(8).hex(), me, settings, ledger, store, spool)
             try:
-                await member.join(Start(member.id, {"scenario": "s"}, [4] * spec["islands"]))
+                await join(member, Start(member.id, {}, [4] * spec["islands"]), settings)
             except SimulatorError:  # the others are slow to start
                 continue
             stepping = asyncio.create_task(_step_on(member, store, spec["rounds"], spec["tick_s"]))

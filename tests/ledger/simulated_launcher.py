@@ -26,6 +26,18 @@ def orders_of(steps):
     return [what for what, _ in steps if isinstance(what, str)]
 
 
+async def join(member, start, settings):
+    deadline = now() + settings.wait_s
+    while True:
+        try:
+            await member.begin(start)
+            return await member.enroll()
+        except OSError as error:
+            if now() > deadline:
+                raise SimulatorError(f"the run's store cannot be used: {error}") from error
+        await asyncio.sleep(settings.tick_s)
+
+
 async def replay(store, island, span, first):
     """The island's steps at the end of the span, from one of its checkpoints on."""
     steps = None

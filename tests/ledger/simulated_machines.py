@@ -32,6 +32,7 @@ class Disk:
     went_back: bool = False
     slow_until: float = 0.0
     is_full: bool = False
+    line: str = ""  # as its machine remembers that; a copy has none
 
     def old_copy(self):
         return Disk(self.id, dict(self.spool), dict(self.registers), dict(self.stores), True)

@@ -22,7 +22,7 @@ from contextlib import suppress
 
 import virtual_time
 from audit import Audit, Violation
-from simulated_launcher import Launcher
+from simulated_launcher import Launcher, join
 from simulated_machines import Disk, Observed, Process, SharedStore, Weather
 from virtual_time import now
 
@@ -112,7 +112,9 @@ class World:
             self.start(host)
 
     async def _live(self, process):
-        me, ledger = Voter(process.host, process.disk.id, process.id), Ledger()
+        disk, has_rebooted = process.disk, int(process.id, 16) % 2
+        disk.line = process.id if has_rebooted or not disk.line else disk.line
+        me, ledger = Voter(process.host, disk.id, process.id, disk.line), Ledger()
         if self.is_shared:
             store = SharedStore(process, self.values)
         else:
@@ -127,7 +129,7 @@ class World:
         try:
             while ledger.verdict is None:
                 member = Member(process.id, me, settings, ledger, observed, process)
-                await member.join(Start(process.id, {}, self.sizes, self.spread))
+                await join(member, Start(process.id, {}, self.sizes, self.spread), settings)
                 if ledger.verdict is None:
                     await self._launch(Launcher(process, member, observed))
             self.audit.concluded(ledger.verdict)

@@ -158,6 +158,16 @@ def test_a_late_host_takes_islands_only_from_overloaded_ones(capacity, moved):
         assert (ledger.islands[island].owner, ledger.islands[island].epoch) == (C, 1)
 
 
+@pytest.mark.parametrize(("spread", "moved"), [(1, 0), (2, 0), (8, 2)])
+def test_a_late_host_joins_a_crew_that_is_short(spread, moved):
+    ledger = ledger_of([16] * 2, [100] * 2, spread)
+    moves = placement.reinforce(ledger, join(ledger, C, 100))
+    assert [(one.owner, len(one.helpers)) for one in moves] == [(A, 2), (B, 2)][:moved]
+    if moves:
+        ledger.apply(Takeover(C, moves))
+        assert not placement.reinforce(ledger, ledger.writers[C])
+
+
 def test_a_spread_island_stays_in_one_group_and_outlasts_its_helpers():
     ledger = ledger_of([16] * 64, [100] * 32, spread=8)
     crews = Counter(frozenset([one.owner, *one.helpers]) for one in ledger.islands)
@@ -322,17 +332,8 @@ def member_of(tmp_path, writer, store):
     return Member(writer, VOTER, settings, Ledger(), store, FolderSpool(tmp_path / "spool"))
 
 
-def test_the_store_of_another_run_is_refused_and_left_as_it_was(tmp_path):
-    store = FolderStore(tmp_path / "store")
-    asyncio.run(store.create(Name(LEDGER, 0), START))
-    before = sorted(tmp_path.glob("store/**/*"))
-    with pytest.raises(InputError, match="another run: it differs in scenario"):
-        asyncio.run(member_of(tmp_path, B, store).join(Start(B, {"scenario": "two"}, [4, 4])))
-    assert sorted(tmp_path.glob("store/**/*")) == before
-
-
 def test_a_store_that_cannot_be_made_is_named(tmp_path):
     (tmp_path / "file").touch()
     member = member_of(tmp_path, B, FolderStore(tmp_path / "file" / "store"))
     with pytest.raises(Damaged, match="file/store"):
-        asyncio.run(member.join(Start(B, {}, [4])))
+        asyncio.run(member.begin(Start(B, {}, [4])))

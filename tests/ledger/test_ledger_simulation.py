@@ -54,8 +54,7 @@ BUGS = {
         "one value", "rough", hosts, "is_quorum", "2 * unbroken >", "2 * unbroken + 1 >=",
     ),
     "a disk's vote counts in full after a restart": (
-        "one value", "rough", hosts, "is_quorum", "answering.get(voter.host) == voter",
-        "answering.get(voter.host, Voter('', '?', '')).disk == voter.disk",
+        "one value", "rough", hosts, "is_quorum", ".remembers(voter)", ".disk == voter.disk",
     ),
     "a tombstone passes for the writer's own segment": (
         "a fenced writer confirms nothing", "shared", Log, "publish_next",

@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-from real_stores import SECRET, SERIES, opened, with_a_log
+from real_stores import SECRET, SERIES, locate, opened, with_a_log
 
 from gridsieve.errors import InputError
 from gridsieve.ledger.bucket import BucketStore
@@ -23,7 +23,7 @@ from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.registers import Read, Register
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LARGEST_ENTRY, LEDGER, Damaged, Name
-from gridsieve.ledger.transport import TcpNetwork
+from gridsieve.ledger.transport import Call, TcpNetwork
 from gridsieve.system import folders
 from gridsieve.system.channel import WrongSecret
 
@@ -65,6 +65,20 @@ def test_the_first_value_stands_for_every_client_and_after_a_restart(specs):
             for store in stores:
                 assert await store.create(FIRST, b"third") == b"first"
                 assert await store.fetch(Name(SERIES, 1)) == large
+
+    asyncio.run(check())
+
+
+def test_a_value_that_has_shrunk_is_read_so_by_all_and_keeps_its_name_taken(specs):
+    async def check():
+        async with clients(specs) as (stores, _):
+            for name in (FIRST, Name(SERIES, 0), Name(SERIES, 1)):
+                await stores[0].create(name, b"all of its rows")
+            await stores[1].shrink(Name(SERIES, 0), b"few")
+            for store in stores:
+                assert await store.fetch(Name(SERIES, 0)) == b"few"
+                assert await store.create(Name(SERIES, 0), b"another") == b"few"
+            assert await stores[2].create(Name(SERIES, 2), b"more") == b"more"
 
     asyncio.run(check())
 
@@ -355,11 +369,12 @@ def test_a_damaged_register_gives_no_vote(tmp_path):
 def test_a_host_votes_only_for_those_who_know_the_secret(specs):
     async def check():
         async with clients(specs[:1]) as (_, (voter,)):
-            with closing(TcpNetwork(b"another secret")) as network, pytest.raises(WrongSecret):
+            with closing(TcpNetwork(b"another", locate)) as network, pytest.raises(WrongSecret):
                 await network.ask(voter.host, Read("", FIRST))
-            with closing(TcpNetwork(SECRET)) as network:
+            with closing(TcpNetwork(SECRET, locate)) as network:
                 assert (await network.ask(voter.host, Read("", FIRST))).voter == voter
-                with pytest.raises(ConnectionError, match="no address"):
-                    await network.ask("127.0.0.1:99999", Read("", FIRST))
+                with pytest.raises(ConnectionError, match="nobody serves tea"):
+                    await network.call(voter.host, Call("tea", b""))
+                assert await network.call(voter.host, Call("echo", b"\xff")) == b"\xff"
 
     asyncio.run(check())

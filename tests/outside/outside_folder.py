@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from outside_grid import Grid
+from outside_watchers import unwatched
 from scipy.optimize import LinearConstraint, milp
 from scipy.sparse.csgraph import connected_components
 
@@ -163,6 +164,7 @@ class Island:
         self._follow_nodes()
         self._follow_links()
         self._find_pieces()
+        self.unwatched = unwatched(self)
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
         shed = [part.during & part._had_to_shed() for part in self.sections()]
         self.grid.find_stir(self.quiet & ~lately(np.any(shed, axis=0), SETTLE))

@@ -164,7 +164,7 @@ def overloaded(isle: Island, others: np.ndarray) -> np.ndarray:
 def agreement_binds(isle: Island) -> np.ndarray:
     """By round: the part of the nodes that it binds while their loads rest."""
     free_to_differ = sum(
-        part.during * ~(binds(part) & (part.grid.stir <= 0.01)) * part.own.mean()
+        part.during * (part.own & ~(bound(part) & (part.grid.stir <= 0.01)[:, None])).mean(axis=1)
         for part in isle.sections()
     )
     return (1 - free_to_differ) * (isle.quiet & isle.few)
@@ -172,6 +172,13 @@ def agreement_binds(isle: Island) -> np.ndarray:
 
 def binds(part: Island) -> np.ndarray:
     return part.during & part.quiet & part.assumed & part.grid.bearable
+
+
+def bound(part: Island) -> np.ndarray:
+    """The same by node. A compromised one counts as its section's healthy ones do."""
+    unsure = part.unwatched & part.own
+    unsure |= ~part.healthy & unsure.any(axis=1, keepdims=True)
+    return binds(part)[:, None] & ~unsure
 
 
 def agreement(isle: Island) -> Iterator[str]:
@@ -193,7 +200,7 @@ def agreement_in(isle: Island) -> Iterator[str]:
     )
     outvoted = ~isle.majority & (isle.liars_near >= isle.mates)
     for label in np.unique(isle.piece[isle.size > 1]):
-        member = (isle.piece == label) & (isle.size > 1) & judged[:, None] & isle.own
+        member = (isle.piece == label) & (isle.size > 1) & bound(isle) & isle.own
         led = 2 * (member & ~stuck).sum(axis=1, keepdims=True) > isle.own.sum()
         for name, among in (("voltage", member), ("share", member & ~outvoted & (led | ~stuck))):
             gap = spread(isle.column[f"est_{name}"], among)
@@ -204,7 +211,7 @@ def agreement_in(isle: Island) -> Iterator[str]:
         if isle.scenario["control"]["policy"] != "screened":
             doubted &= ~isle.tapped.transpose(0, 2, 1)
         yield from first(isle, doubted, "suspect or faulty")
-    judged = judged & isle.whole & ~overload_or_weak_lines(isle)
+    judged = bound(isle)[:, isle.own].all(axis=1) & isle.whole & ~overload_or_weak_lines(isle)
     healthy = np.pad(isle.healthy, ((0, 0), (0, len(isle.buses) - n)))
     hidden = (~grid.near(healthy)[:, :n])[:, grid.converts].mean(axis=1)
     off = abs(isle.column["voltage"][:, grid.converts].mean(axis=1) - 1)

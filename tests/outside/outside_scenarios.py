@@ -206,6 +206,13 @@ SPLITS = {
 }
 for label, events in SPLITS.items():
     add(f"split-{label}", TIE, *events, island=SHIP)
+# Only w/3 sees the tie. If it lies, or is cut off, the others cannot know their sections.
+BLIND = SHIP | {
+    "lines": [one | {"watchers": ["3"]} if one["from"] == "6" else one for one in SHIP["lines"]]
+}
+HIDES = event("hijack", [3], 250, attack="byzantine", options={"first": {"contacts": "hide"}})
+for label, trouble in {"hides": HIDES, "is-cut-off": event("cut", [3], 250)}.items():
+    add(f"split-whose-watcher-{label}", TIE, trouble, island=BLIND)
 add("split-dynamics", TIE, LIAR, island=SHIP, converters={"dynamics": True})
 add(
     "split-restored",

@@ -177,11 +177,11 @@ def test_one_that_hangs_on_the_virtual_engine_is_named(shell, monkeypatch):
 @pytest.mark.serial
 @pytest.mark.parametrize("slowdown", [None, 1.0])
 def test_one_that_hangs_ends_a_live_run_that_has_no_end(shell, monkeypatch, slowdown):
-    def impatient(self, *args, watch=Supervision._watch):
-        self._part.wait_s = 5.0
-        watch(self, *args)
+    def impatient(self, tick=Supervision.tick):
+        self._patience_s = 5.0
+        return tick(self)
 
-    monkeypatch.setattr(Supervision, "_watch", impatient)
+    monkeypatch.setattr(Supervision, "tick", impatient)
     monkeypatch.chdir(shell.folder)
     with_body(shell, "ctypes.PyDLL(None).pause()")
     changes = {"island.plant": "mine.py:Mine", "open_ended": True}

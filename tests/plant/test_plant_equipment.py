@@ -5,11 +5,12 @@ import pytest
 
 import gridsieve
 from gridsieve.errors import InputError
+from gridsieve.judge import chunks
 from gridsieve.plant import Plant
 from gridsieve.plant.draws import true_ohms
 from gridsieve.records import raw
 from gridsieve.scenario.conditions import conditions
-from gridsieve.scenario.model import Line
+from gridsieve.scenario.model import Bus, Line
 
 ROUND_HOURS = 0.01  # at this compression
 SHED = {"shed_below": 0.9, "shed_after_ms": 30, "reconnect_after_ms": 500}
@@ -99,7 +100,7 @@ def test_a_relay_ends_a_collapse_and_closes_again_later(tmp_path, dynamics):
     assert 253 <= shed[0] <= 256 and 50 <= len(shed) == shed[-1] - shed[0] + 1 < 55
     assert voltage[shed[0] - 1] < 0.9 and voltage[275] == pytest.approx(1, abs=0.03)
     lacking = done.verdict.islands[0].energy.unserved_kwh["i/x"] / (55 * ROUND_HOURS)
-    assert len(shed) <= round(lacking, 3) < len(shed) + 3
+    assert lacking == pytest.approx(shed[-1] + 1 - trip["at"], abs=1.01 if dynamics else 0.01)
 
 
 def test_a_load_that_a_relay_sheds_may_be_too_large_for_the_island(tmp_path):
@@ -215,12 +216,44 @@ def test_an_outage_costs_the_same_energy_at_any_compression(tmp_path, compress):
     assert verdict.promises["safe"] == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it opens in the run's time")
-def test_so_does_a_mild_sag_that_is_hardly_longer_than_its_relay_takes_to_open(tmp_path):
-    built = outage(3600, 0.25, {"at": 250, "until": 275, "do": "line", "lines": [["i/a", "i/x"]]})
+def weak_line(rounds, compress=3600, **pump):
+    """Only a weak line is left for so many rounds."""
+    opening = {"at": 250, "until": 250 + rounds, "do": "line", "lines": [["i/a", "i/x"]]}
+    built = outage(compress, rounds * compress / 360_000, opening, pump=pump)
     built.islands[0].lines.append(Line(start="b", end="x", ohm=0.4))
-    unserved = run(built, tmp_path).verdict.islands[0].energy.unserved_kwh["i/x"]
-    assert unserved == pytest.approx(10, rel=0.1)
+    return built
+
+
+@pytest.mark.parametrize(("rounds", "after_ms"), [(25, 100), (6, 100), (400, 3000)])
+def test_so_does_a_mild_sag_however_long_its_relay_takes_to_open(
+    tmp_path, monkeypatch, rounds, after_ms
+):
+    monkeypatch.setattr(chunks, "CELLS", 1)  # so that sags span chunks
+    found = run(weak_line(rounds, shed_after_ms=after_ms), tmp_path).verdict.islands[0].energy
+    assert found.unserved_kwh["i/x"] == pytest.approx(40 * rounds * ROUND_HOURS, rel=0.02)
+    demand = found.balance.served + found.unserved_kwh["i/x"]
+    assert demand == pytest.approx(40 * found.hours, rel=1e-4)
+
+
+def test_a_sag_that_is_too_brief_for_its_relay_in_any_time_costs_nothing(tmp_path):
+    assert not run(weak_line(4, compress=2), tmp_path).verdict.islands[0].energy.unserved_kwh
+
+
+def test_a_load_that_another_relay_saves_is_served(tmp_path):
+    built = weak_line(25)
+    (island,) = built.islands
+    island.buses.append(Bus(name="y", load_kw=1, shed_below=0.9, shed_after_ms=150))
+    island.lines.append(Line(start="x", end="y", ohm=0.01))
+    assert run(built, tmp_path).verdict.islands[0].energy.unserved_kwh.keys() == {"i/x"}
+
+
+def test_an_overload_costs_its_energy_from_before_the_controllers_let_the_voltage_sag(tmp_path):
+    away = {"at": 250, "until": 290, "do": "trip", "nodes": ["i/b"]}
+    tables = {"events": [away], "limits": {"voltage": [0.9, 1.1]}}
+    built = site(x={"load_kw": 55, "shed_below": 0.9, "shed_after_ms": 30}, **tables)
+    done = run(built, tmp_path)
+    assert np.flatnonzero(by_round(done, "equipment", "shed")["i/x"])[0] > 255
+    assert done.verdict.islands[0].energy.unserved_kwh["i/x"] == pytest.approx(22, rel=0.03)
 
 
 def test_a_stated_wait_is_in_the_profiles_time_too(tmp_path):
@@ -265,7 +298,7 @@ def test_the_balance_agrees_with_the_lines_the_charge_and_the_sun(tmp_path, dyna
     came = found.pv_available + found.generated + found.imported + found.discharged
     room = {"rel": built.sensors.line_error} if dynamics else {"abs": 1e-5 * came}
     assert found.line_losses == pytest.approx(watts / 1000 * ROUND_HOURS, **room)
-    assert abs(found.unaccounted) <= (0.005 * came if dynamics else 0)
+    assert abs(found.unaccounted) <= (0.005 if dynamics else 2e-5) * came  # as the relay is late
     assert found.pv_available == pytest.approx(sum(sun)) and found.pv_curtailed > 5
     assert found.charged - found.discharged == pytest.approx(
         40 * (energy.converters["i/a"].soc - 0.5), abs=0.01

@@ -3,8 +3,10 @@
 import json
 import os
 import shutil
+import signal
 import sqlite3
 import sys
+import time
 import zipfile
 from contextlib import closing
 from pathlib import Path
@@ -215,6 +217,22 @@ def test_a_programs_restart_runs_the_first_build_and_its_logs_lose_nothing(shell
     assert (shell.folder / beside).read_text().split() == ["line", "line"]
 
 
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nor_when_the_command_is_killed(shell, engine, monkeypatch, tmp_path_factory):
+    monkeypatch.setenv("TMPDIR", str(temporary := tmp_path_factory.mktemp("temporary")))
+    given = *program(shell, ["./fw/main.py"]), "--rounds", 100_000, "--engine", engine
+    with shell.start(*RUN, *given, start_new_session=True) as run:
+        while run.poll() is None and not (shell.folder / "edited").exists():
+            time.sleep(0.05)
+        os.killpg(run.pid, signal.SIGKILL)
+    deadline = time.monotonic() + 60
+    while any(temporary.glob("gridsieve-copy-*")) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    assert (shell.folder / "log").read_text().split() == ["earlier", "line"]
+    assert (shell.folder / "fw/beside").read_text().split() == ["line"]
+    assert not any(temporary.glob("gridsieve-copy-*"))
+
+
 @pytest.mark.parametrize(
     "words", [[sys.executable, "fw/main.py"], [sys.executable, "-m", "fw.main"]]
 )
@@ -319,3 +337,15 @@ def test_a_listed_folder_may_have_a_link_to_itself(shell):
 def test_a_listed_file_that_is_missing_is_refused(shell):
     said = shell(*RUN, "--set", 'files=["modle"]', expect=2).stderr
     assert "there is no file or folder 'modle'" in said
+
+
+def test_a_library_that_pip_has_put_into_a_target_folder_is_imported_and_not_copied(shell):
+    (info := shell.folder / "libs" / "gains-1.dist-info").mkdir(parents=True)
+    (info / "RECORD").write_text("gains.py,,\n")
+    (info.parent / "gains.py").write_text("from gridsieve.control.screened import Screened")
+    (shell.folder / "mine.py").write_text(
+        "import sys; sys.path.append('libs')\nimport gains\nclass Mine(gains.Screened): pass"
+    )
+    shell(*RUN, *MINE, "--engine", "virtual")
+    with zipfile.ZipFile(shell.folder / "o" / "code.zip") as kept:
+        assert not [name for name in kept.namelist() if "gains" in name]

@@ -4,15 +4,18 @@ import random
 from itertools import product
 from unittest import mock
 
+from log_rigs import Book, with_stores
 from msgspec.structs import replace
 
 from gridsieve.engine.virtual import island
-from gridsieve.gathering import gather, judged
+from gridsieve.gathering import conclusion, gather, judged
 from gridsieve.gathering.follower import Follower
+from gridsieve.ledger import entries
 from gridsieve.records import log
 from gridsieve.records import segment as segments
 from gridsieve.records.info import Pace
 from gridsieve.records.observations import Behind, Judged, Signalled, SlowSync
+from gridsieve.records.payload import Payload
 from gridsieve.runner import recording
 
 
@@ -35,14 +38,18 @@ def frames_of(scenario, out, rounds=25):
 def as_live(frames, scenario):
     """A virtual run's segments, as if each island had run on a host of its own."""
     found = list(map(log.decode, frames))
-    for start in (one.start for one in found if one.start):
-        islands = enumerate(scenario.islands)
-        start.hosts = [segments.Host(f"h{at}", one.nodes, [one.name]) for at, one in islands]
-        start.engine, start.mark = "live", None
+    files = next(one.start.files for one in found if one.start and one.start.files)
+    for one in found:
+        number = one.key.stream
+        if start := one.start:
+            own = scenario.islands[number]
+            start.hosts = [segments.Host(f"h{number}", own.nodes, [own.name])]
+            start.engine, start.mark, start.epochs, start.files = "live", None, {number: 0}, files
+        with_stores(one, *one.stores).stores = []
     homes = {node: at for at, one in enumerate(scenario.islands) for node in one.nodes}
     for event in (one for one in scenario.events if one.kind.target == "process"):
         for node, at in product(event.nodes, {event.at, event.until} - {None}):
-            for one in [one for one in found if one.key.host == homes[node] and one.rounds > at][
+            for one in [one for one in found if one.key.stream == homes[node] and one.rounds > at][
                 :1
             ]:
                 one.observations.append(Signalled(at, node, at))
@@ -63,7 +70,7 @@ def trouble(own, nodes, seed=0, longest=120, apart=100):
             for one in left[:1]:
                 one.observations.append(SlowSync(start, until, node))
     for one in own:
-        one.observations.append(Behind(one.rounds, one.key.host, lag := round(draw.random(), 3)))
+        one.observations.append(Behind(one.rounds, 0, lag := round(draw.random(), 3)))
         one.paces.append(Pace(one.rounds, one.rounds / 10 + lag, 1 + lag))
     return own
 
@@ -75,26 +82,33 @@ def checkpoint_each_step():
 class Host:
     """A folder whose log grows, and the judge that follows it."""
 
-    def __init__(self, folder, scenario, index=0):
-        self.folder, self.index, self.now, self.findings = folder, index, 0.0, []
-        self.log = log.Log(folder, index, 0, sync=False)
+    def __init__(self, folder, scenario, index=0, book=None):
+        self.folder, self.index, self.findings, self.book = folder, index, [], book or Book()
         self.judge = Follower(folder, scenario, workers=1)
         self.frames, self._unlogged = [], []
+        self._log = log.Log(folder, index, sync=False)
 
-    def take(self, *frames, seconds=0.25):
+    def append(self, *frames):
+        self.book.see(*map(log.outline, frames)).save(self.folder)
+        self._log.append(*frames)
+
+    def take(self, *frames):
         """As in a live run, the next segment gets the judge's checkpoints."""
         if frames and self._unlogged:
             segment = replace(log.decode(frames[0]), checkpoints=self._unlogged)
             with mock.patch.object(log, "run_id", return_value=log.head(frames[0]).run):
                 frames, self._unlogged = (log.encode("", segment), *frames[1:]), []
-        self.log.append(*frames)
+        self.append(*frames)
         self.frames += frames
-        self.now += seconds
-        for found in filter(None, self.judge.follow(self.index, self.now)):
+        for found in filter(None, self.judge.follow(self.index)):
             if isinstance(found, Judged):
                 self._unlogged.append((found.island, found.round, found.data))
             else:
                 self.findings.append(found)
+
+    def conclude(self):
+        self.book.end().save(self.folder)
+        return self.judge.conclude()
 
     def take_all(self, frames, seed=0):
         draw, frames = random.Random(seed), list(frames)
@@ -102,3 +116,23 @@ class Host:
             count = draw.choice([1, 1, 2, 9])
             self.take(*frames[:count])
             del frames[:count]
+
+
+def concluded(plan, hosts):
+    """The ledger of hosts that share a book, with its verdict; and the store's last segments."""
+    ledger, outcomes = hosts[0].book.ledger, {}
+    for host in hosts:
+        hosts[0].book.save(host.folder)
+        writers = (one for one in ledger.live() if one.index == host.index)
+        if owned := sorted(number for one in writers for number in one.owns):
+            outcomes |= host.judge.outcomes(owned)
+
+    def segment(writer, number):
+        return entries.Segment([], Payload(outcomes=outcomes).encode())
+
+    hosts[0].book.end().strand_the_rest().save(hosts[0].folder)
+    payload = conclusion.conclude(plan, ledger, segment, hosts[0].judge.outcomes)
+    ledger.apply(entries.Verdict(next(ledger.live()).id, payload))
+    for host in hosts:
+        hosts[0].book.save(host.folder)
+    return ledger, segment

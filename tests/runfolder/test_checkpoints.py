@@ -7,15 +7,14 @@ import pytest
 from follow_rigs import Host, checkpoint_each_step, frames_of
 from log_rigs import life, pair
 from msgspec.structs import replace
-from test_follower import assert_as_gathered, concluded, encoded
+from test_follower import assert_as_gathered, encoded
 
 from gridsieve import judge
 from gridsieve.gathering import checkpoints
 from gridsieve.judge import progress
 from gridsieve.judge.assumptions import Coverage
-from gridsieve.records import log, segment
-from gridsieve.records.info import Cell
-from gridsieve.records.observations import Heard, SlowSync
+from gridsieve.records import log
+from gridsieve.records.observations import SlowSync
 from gridsieve.tools import fuzz
 
 
@@ -37,7 +36,7 @@ def followed(folder, plan, segments):
 
 def copy_of(frames, folder, plan):
     host = Host(folder, plan)
-    host.log.append(*frames)
+    host.append(*frames)
     return host
 
 
@@ -52,7 +51,7 @@ def test_each_checkpoint_of_a_fuzzed_run_leads_to_the_verdict(tmp_path, starts, 
     for at in places:
         cold = copy_of([*frames[:at], host.frames[at], *frames[at + 1 :]], tmp_path / f"{at}", plan)
         starts.clear()
-        assert concluded(cold, plan).verdict == wanted
+        assert cold.conclude().verdict == wanted
         assert min(starts) > 0 and cold.judge.again == 0
 
 
@@ -77,9 +76,9 @@ def test_late_data_goes_back_only_to_the_checkpoint_before_it(tmp_path, starts, 
     late = encoded([delay(segments)])
     host = followed(tmp_path / "host", plan, segments)
     host = copy_of(host.frames, tmp_path / "cold", plan) if cold else host
-    host.log.append(*late)
+    host.append(*late)
     starts.clear()
-    concluded(host, plan)
+    host.conclude()
     assert 1200 < min(starts) < 2000
     assert_as_gathered(host, plan)
 
@@ -87,9 +86,9 @@ def test_late_data_goes_back_only_to_the_checkpoint_before_it(tmp_path, starts, 
 def test_a_later_start_takes_back_the_checkpoints_of_the_rounds_that_it_replaces(tmp_path, starts):
     plan = pair(rounds=3500)
     host = followed(tmp_path, plan, life(plan, 0, range(3300), end=None))
-    host.log.append(*encoded(life(plan, 0, range(2000, 3500), mark=0.5)))
+    host.append(*encoded(life(plan, 0, range(2000, 3500), mark=0.5)))
     starts.clear()
-    concluded(host, plan)
+    host.conclude()
     assert 1200 < min(starts) < 2000
     assert_as_gathered(host, plan)
 
@@ -105,58 +104,23 @@ def test_a_checkpoint_of_other_code_is_passed_over(tmp_path, starts, monkeypatch
     frames = followed(tmp_path / "host", plan, life(plan, 0, range(1000))).frames
     monkeypatch.setattr(checkpoints, "build", lambda: "a later")
     starts.clear()
-    concluded(copy_of(frames, tmp_path / "copy", plan), plan)
+    copy_of(frames, tmp_path / "copy", plan).conclude()
     assert min(starts) == 0
 
 
-def test_a_host_on_an_empty_disk_awaits_its_log_and_goes_on_from_a_checkpoint(tmp_path, starts):
+def test_a_new_owner_awaits_the_earlier_span_and_goes_on_from_a_checkpoint(tmp_path, starts):
     plan = pair(rounds=4000)
-    earlier = followed(tmp_path / "before", plan, life(plan, 0, range(2500), end=None)).frames
-    host = Host(tmp_path / "after", plan)
+    lost = followed(tmp_path / "before", plan, life(plan, 0, range(2500), end=None))
+    host, earlier = Host(tmp_path / "after", plan, book=lost.book), lost.frames
     starts.clear()
-    for frame in encoded(life(plan, 0, range(2700, 4000))):
-        host.take(frame, *earlier[-5:])
-        del earlier[-5:]
-    assert min(starts) > 1500 and host.judge.again == 0
+    for frame in encoded(life(plan, 0, range(2500, 4000))):
+        host.take(frame, *earlier[:5])
+        del earlier[:5]
+    assert min(starts) > 1500 and host.judge.judged[0] > 3000
+    starts.clear()
+    host.conclude()
+    assert min(starts) > 3000 and host.judge.again == 0
     assert_as_gathered(host, plan)
-
-
-def own_island(plan, host, rounds, end):
-    """The segments of one of two hosts that have an island each."""
-    segments = life(plan, 0, rounds, end=end)
-    start = segments[0].start
-    start.hosts = [segment.Host(one.name, one.nodes, [one.name]) for one in plan.islands]
-    start.cells = [Cell([0], 1.0), Cell([1], 1.0)]
-    for one in segments:
-        one.key = replace(one.key, host=host)
-        one.rows = [rows for rows in one.rows if rows.island == host]
-        one.notes = one.notes * host
-    return segments
-
-
-@pytest.mark.parametrize("ran_on", [False, True])
-def test_a_backup_takes_over_from_a_checkpoint_and_leaves_little_to_the_close(
-    tmp_path, starts, ran_on
-):
-    plan = pair(rounds=7000)
-    lost = own_island(plan, 1, range(2500), None)
-    lost[-1].rounds -= 2  # a log dates itself before its last row
-    host = Host(tmp_path / "lost", plan, 1)
-    host.take_all(encoded(lost))
-    own = own_island(plan, 0, range(7000), "finished")
-    for one in own:
-        one.heard = [Heard(one.rounds if ran_on else min(one.rounds, 2510), 1, 0)]
-    backup = followed(tmp_path / "backup", plan, own[:100])
-    backup.log.append(*host.frames)
-    starts.clear()
-    for frame in encoded(own[100:]):
-        backup.take(frame)
-    assert min(starts) > 1500 and backup.judge.judged[1] <= 2500
-    starts.clear()
-    concluded(backup, plan)
-    assert backup.judge.again == 0
-    assert (min(starts) > 5000) != ran_on  # if it did, another backup has the rest of its log
-    assert_as_gathered(backup, plan)
 
 
 def test_a_checkpoint_can_call_nothing_outside_the_judge(tmp_path):

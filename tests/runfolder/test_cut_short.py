@@ -155,6 +155,7 @@ def test_a_promise_that_broke_before_the_end_still_gives_status_1(shell):
 def test_a_disk_that_fills_is_named_and_the_run_is_judged_after_gather(shell, engine):
     with start_long(shell, engine) as process:
         room = max(path.stat().st_size for path in log.files(shell.folder / "o")) + 1000
+        room = min(room, 60_000)  # no later file need be as large as one that is full
         resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (room, room))
         err = process.communicate(timeout=100)[1]
     assert process.returncode == 3

@@ -9,6 +9,7 @@ from gather_rigs import flip
 from log_rigs import gathered, image, life, pair, put_store
 from msgspec.structs import replace
 
+import gridsieve
 from gridsieve import api, judge
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering.gather import gather
@@ -34,7 +35,7 @@ def test_a_damaged_table_is_not_given_short_or_altered(run, spoil):
 def test_compare_names_damage_from_after_the_run_was_opened(run):
     flip(run.folder / "plant.parquet/00001.parquet", 2000)
     with pytest.raises(SimulatorError, match=r"00001\.parquet is damaged"):
-        api.compare(run, run, workers=1)
+        gridsieve.compare(run, run, workers=1)
 
 
 def test_a_damaged_table_of_faults_is_named_in_a_folder_of_format_2(tmp_path):
@@ -61,7 +62,7 @@ def test_an_altered_store_stays_named_though_the_manifest_is_damaged_too(tmp_pat
 def test_a_hole_in_a_log_is_named_though_no_round_passed_in_it(tmp_path):
     plan = api.build(TWO)
     segments = as_live(frames_of(plan, tmp_path / "virtual"), plan)
-    others, own = ([one for one in segments if one.key.host == host] for host in (0, 1))
+    others, own = ([one for one in segments if one.key.stream == host] for host in (0, 1))
     own[12:12] = [Segment(own[11].key, own[11].rounds)] * 2  # time stood still for these
     own = [replace(one, key=SegmentKey(1, 0, at)) for at, one in enumerate(own) if at != 12]
     gathered(tmp_path / "run", others + own)

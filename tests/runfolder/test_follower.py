@@ -7,23 +7,23 @@ import tracemalloc
 
 import pyarrow as pa
 import pytest
-from follow_rigs import Host, frames_of
+from follow_rigs import Host, as_live, frames_of
 from hypothesis import given
 from hypothesis import strategies as st
-from log_rigs import injected, life, pair, save
+from log_rigs import RUN, life, pair, save
 from msgspec.structs import replace
 
 from gridsieve import judge, scenario
-from gridsieve.gathering.conclusion import conclude
+from gridsieve.gathering import history
 from gridsieve.gathering.follower import STRIDE_ROUNDS
 from gridsieve.gathering.gather import gather
-from gridsieve.gathering.history import History
 from gridsieve.gathering.judged import SETTLING_ROUNDS
-from gridsieve.gathering.outlines import Outlines, lacking
+from gridsieve.gathering.outlines import Outlines
 from gridsieve.judge.island import LOOK_AHEAD
+from gridsieve.ledger.state import Ledger
 from gridsieve.records import log
-from gridsieve.records.observations import SlowSync
-from gridsieve.records.segment import SegmentKey, from_spans, to_spans
+from gridsieve.records.observations import OrderPosted, SlowSync
+from gridsieve.records.segment import SegmentKey, from_spans, lacking, to_spans
 from gridsieve.tools import fuzz
 
 MOST_BEHIND = LOOK_AHEAD + 2 * SETTLING_ROUNDS + STRIDE_ROUNDS
@@ -36,16 +36,12 @@ def attacked(policy, rounds):
     return scenario.from_dict(tables)
 
 
-def concluded(host, plan):
-    return conclude(host.folder, plan, {host.folder: host.judge})
-
-
 def encoded(segments):
-    return [log.encode("a run", one) for one in segments]
+    return [log.encode(RUN, one) for one in segments]
 
 
 def assert_as_gathered(host, plan):
-    found = concluded(host, plan)
+    found = host.conclude()
     gather(host.folder, sync=False)
     assert found.stands(host.folder)
     assert found.verdict == judge.judge(host.folder)
@@ -57,7 +53,7 @@ def test_a_fuzzed_run_gets_the_verdict_of_verify(tmp_path, seed, policy):
     frames, host = frames_of(plan, tmp_path / "run"), Host(tmp_path / "host", plan)
     host.take_all(frames, seed)
     assert host.judge.judged[0] > plan.rounds - MOST_BEHIND
-    assert concluded(host, plan).verdict == judge.judge(tmp_path / "run")
+    assert host.conclude().verdict == judge.judge(tmp_path / "run")
     assert host.judge.again == 0
 
 
@@ -80,10 +76,14 @@ def test_an_injected_delay_makes_spikes_long_from_its_first_round(tmp_path):
     plan = scenario.from_dict({"rounds": 1800, "network": weather, "island": [isle]})
     event = scenario.read_event('{do = "link", nodes = ["isle/3"], delay_ms = 50}', plan, 900)
     host = Host(tmp_path / "host", plan)
-    segments = [*map(log.decode, frames_of(scenario.extended(plan, event), tmp_path / "run"))]
-    next(one for one in segments if one.rounds >= 875).injected = [injected(event)]
-    for frame in encoded(segments):
-        host.take(frame)
+    segments = as_live(frames_of(scenario.extended(plan, event), tmp_path / "run"), plan)
+    segments[0].start.files["scenario.toml"] = scenario.dumps(plan).encode()
+    for one in segments:
+        if one.rounds == 875:
+            host.book.inject(event)
+        if one.rounds == 925:
+            one.observations.append(OrderPosted(900, 0, 0))
+        host.take(*encoded([one]))
     assert host.judge.judged[0] > plan.rounds - MOST_BEHIND
     assert (host.findings, host.judge.again) == ([], 0)
 
@@ -123,9 +123,9 @@ def test_a_step_may_be_left_at_any_point(tmp_path):
     frames, verdicts = encoded(life(plan, 0, range(4500), step=1500)), []
     for count in range(1, 9):
         host = Host(tmp_path / str(count), plan)
-        host.log.append(*frames)
-        list(zip(range(count), host.judge.follow(0, 0.0), strict=False))
-        verdicts.append(concluded(host, plan).verdict)
+        host.append(*frames)
+        list(zip(range(count), host.judge.follow(0), strict=False))
+        verdicts.append(host.conclude().verdict)
     gather(host.folder, sync=False)
     assert verdicts == [judge.judge(host.folder)] * 8
 
@@ -175,15 +175,7 @@ def test_the_cpu_time_is_alike_however_the_outlines_were_read(tmp_path):
     segments[2].observations = [SlowSync(1, 9, "isle/a")]
     index = log.index([save(tmp_path, segments)])
     for found in Outlines.of(index.values()), Outlines.of_all(index):
-        assert History(found).info(pair()).cpu_seconds == 3.0
-
-
-def test_outlines_keep_only_the_newest_dates_of_the_stores_before_each_hole(tmp_path):
-    segments = life(pair(), 0, range(250))
-    for number, one in enumerate(segments):
-        one.written, one.observations = bytes([number]) * 8, [SlowSync(1, 9, "isle/a")]
-    found = Outlines.of(log.index([save(tmp_path, segments[:4] + segments[5:])]).values())
-    assert [one.written[0] for one in found.telling if one.written] == [3, 9]
+        assert history.read(found, Ledger(), pair()).info.cpu_seconds == 3.0
 
 
 KEYS = st.sets(st.builds(SegmentKey, st.integers(0, 1), st.just(0), st.integers(0, 12)))
@@ -194,7 +186,7 @@ def test_spans_subtract_as_sets_do(wanted, held):
     assert set(from_spans(lacking(to_spans(wanted), to_spans(held)))) == wanted - held
 
 
-def test_a_judge_does_not_stay_behind_for_a_host_that_is_lost(tmp_path):
+def test_a_judge_does_not_stay_behind_for_a_helper_that_is_lost(tmp_path):
     plan = pair(rounds=3000)
     host = Host(tmp_path, plan)
     host.take(*encoded(life(plan, 1, range(200), hosts=2, end=None)))

@@ -9,19 +9,21 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from log_rigs import (
+    ANOTHER,
     JOINING,
     NODES,
     OK,
     gathered,
     image,
-    injected,
     life,
     node_rows,
     pair,
+    put_store,
     records,
     rows,
     save,
     start,
+    with_stores,
 )
 
 from gridsieve import api
@@ -160,12 +162,13 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
 
 
 def two_hosts_and_a_restart(rounds=4500):
-    """Host 0 had logged rounds past the first of its successor, as after a partition."""
+    """The first epoch had logged rounds past the first of the next."""
     scenario = pair(rounds=rounds)
     return [
         *life(scenario, 0, range(2300), hosts=2, step=170, end=None),
         *life(scenario, 0, range(2100, rounds), hosts=2, step=333, mark=0.5),
-        *life(scenario, 1, range(rounds), hosts=2, step=250),
+        *life(scenario, 1, range(2200), hosts=2, step=250, end=None),
+        *life(scenario, 1, range(2100, rounds), hosts=2, step=250),
     ]
 
 
@@ -174,16 +177,17 @@ def test_any_order_and_split_of_the_same_segments_gives_the_same_folder(
     tmp_path, monkeypatch, seed
 ):
     segments, draw = two_hosts_and_a_restart(), random.Random(seed)
-    segments = draw.sample(segments, len(segments) - seed % 3)  # some are lost for good
-    gathered(tmp_path / "plain", sorted(segments, key=lambda one: one.key), workers=1)
+    whole, segments = segments, draw.sample(segments, len(segments) - seed % 3)  # some are lost
+    plain = save(tmp_path / "plain", sorted(segments, key=lambda one: one.key), of=whole)
+    gather(plain, workers=1, sync=False)
 
     monkeypatch.setattr("gridsieve.gathering.island._BYTES_PER_WORKER", 1)
     folders = [tmp_path / name for name in ("own", "one", "two", "three")]
     for segment in segments + draw.choices(segments, k=10):
-        save(draw.choice(folders), [segment])
-    save(folders[0], [])
+        save(draw.choice(folders), [segment], of=whole)
+    save(folders[0], [], of=whole)
     if seed % 2:  # the parts come one at a time, and each is gone before the next
-        save(folders[0], [one for one in segments if one.start][:1])
+        save(folders[0], [one for one in segments if one.start][:1], of=whole)
         for part in folders[1:]:
             gather(folders[0], [part], workers=2, sync=False)
     else:
@@ -193,7 +197,7 @@ def test_any_order_and_split_of_the_same_segments_gives_the_same_folder(
 
 def test_a_host_is_cut_at_its_successor_and_more_segments_change_no_other_row(tmp_path):
     segments = two_hosts_and_a_restart()
-    gathered(tmp_path, [one for one in segments if one.key.incarnation == 0])
+    gathered(tmp_path, [one for one in segments if one.key.epoch == 0])
     before = {row[:2]: row for row in rows(tmp_path, "plant")}
     gathered(tmp_path, segments)
     after = {row[:2]: row for row in rows(tmp_path, "plant")}
@@ -209,7 +213,7 @@ def test_a_host_is_cut_at_its_successor_and_more_segments_change_no_other_row(tm
 
 def test_logs_are_removed_only_when_all_are_whole_and_never_from_a_part(tmp_path):
     scenario, own = pair(), tmp_path / "own"
-    first, second = (life(scenario, host, range(100), hosts=2) for host in (0, 1))
+    first, second = (life(scenario, host, range(100), hosts=2, helped=True) for host in (0, 1))
     assert not gathered(own, first).complete
     assert not gather(own, [save(tmp_path / "torn", second[:1] + second[2:])]).complete
     assert len(log.index([own])) == 7
@@ -221,7 +225,7 @@ def test_logs_are_removed_only_when_all_are_whole_and_never_from_a_part(tmp_path
         gather(own, parts)
         assert records(own) == finished
     with pytest.raises(InputError, match="another run"):
-        gather(own, [save(tmp_path / "other", first + second, "another")])
+        gather(own, [save(tmp_path / "other", first + second, ANOTHER)])
     assert records(own) == finished
 
 
@@ -253,18 +257,17 @@ def test_gathering_that_fails_keeps_the_logs_and_can_be_repeated(tmp_path, monke
     assert records(own) == records(tmp_path / "plain")
 
 
-def test_a_store_comes_from_the_log_or_else_from_the_newest_disk(tmp_path):
-    segments = life(pair(), 0, range(100))
-    segments[-1].stores = [(0, 0, image(70))]
+def test_a_store_comes_from_the_log_unless_a_disk_has_a_later_one(tmp_path):
+    segments = life(pair(), 0, range(75), end=None)
+    with_stores(segments[-1], (0, 0, image(70)), (0, 1, image(70)))
     parts = [save(tmp_path / name, segments[:1]) for name in ("old", "new")]
-    for part, round in zip(parts, (20, 90), strict=True):
-        for node in NODES:
-            (part / "state" / node).mkdir(parents=True)
-            (part / "state" / node / "store").write_bytes(image(round))
+    for part, round in zip(parts, (20, 80), strict=True):
+        put_store(part, NODES[0], image(round - 20))
+        put_store(part, NODES[1], image(round))
     for name, order in (("forth", parts), ("back", parts[::-1])):
         gathered(tmp_path / name, segments, *order)
         found = [store.read(tmp_path / name / "state" / node).setpoint for node in NODES]
-        assert found == [1.07, 1.09]
+        assert found == [1.07, 1.08]
 
 
 def test_injected_events_join_the_scenario_once_and_the_virtual_engine_runs_it(tmp_path):
@@ -272,9 +275,8 @@ def test_injected_events_join_the_scenario_once_and_the_virtual_engine_runs_it(t
     scenario = pair(hijack, rounds=10**7, open_ended=True)
     event = scenarios.read_event('{do = "reinstate", nodes = ["isle/a"]}', scenario, 60)
     segments = life(scenario, 0, range(100), end=None)
-    segments[1].injected = segments[2].injected = [injected(event)]
     for _ in range(2):
-        gathered(tmp_path / "live", segments)
+        gathered(tmp_path / "live", segments, injected=[event])
         as_run = scenarios.read_resolved(tmp_path / "live" / "scenario.toml")
         assert as_run == msgspec.structs.replace(
             scenarios.extended(scenario, event), rounds=100, open_ended=False
@@ -303,7 +305,7 @@ def test_memory_does_not_grow_with_the_length_of_the_run(tmp_path):
 
 
 def test_a_segment_takes_little_memory_even_if_its_pace_changes(tmp_path):
-    segments = life(pair(rounds=2000), 0, range(2000), step=1)
+    segments = life(plan := pair(rounds=2000), 0, range(2000), step=1)
     for one in segments:
         one.rows, one.notes, one.paces = [], [], [Pace(one.rounds, one.rounds / 90, 1.1)]
     save(tmp_path, segments)
@@ -311,4 +313,4 @@ def test_a_segment_takes_little_memory_even_if_its_pace_changes(tmp_path):
     found, _ = sources.find(tmp_path, [])
     most = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
-    assert len(found.history.incarnations[0, 0].paces) == 2000 and most < 400 * 2000
+    assert len(found.history(plan).tracks[0].lives[0].paces) == 2000 and most < 400 * 2000

@@ -12,21 +12,19 @@ import pyarrow.parquet as pq
 import pytest
 from click.testing import CliRunner
 from gather_rigs import SCENARIO, everything, flip, holdings, host, killed_at
-from log_rigs import gathered, image, injected, life, pair, put_store, records, rows, save
+from log_rigs import ANOTHER, RUN, gathered, image, life, pair, put_store, records, rows, save
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
 from gridsieve.cli import runs, terminal
 from gridsieve.cli.shell import Answer
-from gridsieve.engine.cluster import commands
 from gridsieve.errors import InputError
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, store
 from gridsieve.records.info import PublicKeys
 from gridsieve.runfolder import manifest
+from gridsieve.runner import fetching
 from gridsieve.system import folders
-
-DONE = Answer(None, "")
 
 
 @pytest.mark.parametrize("damage", ["rounds.parquet", "run.json"])
@@ -80,22 +78,11 @@ def test_the_user_is_told_why_tables_stay(shell):
 
 def test_an_earlier_part_is_found_beside_that_of_a_later_run(tmp_path):
     own, out = save(tmp_path / "own", host(0)), tmp_path / "out"
-    save(out / "host-1", host(1), "a later run")
+    save(out / "host-1", host(1), ANOTHER)
     with pytest.raises(InputError, match="another run"):
         gather(own, [out])
     save(out / "earlier-0123-host-1", host(1))
     assert gather(own, [out]).complete
-
-
-def test_a_folder_that_was_called_complete_despite_a_restart_takes_its_logs_again(tmp_path):
-    own, said = tmp_path / "own", []
-    segments = host(0) + host(1, range(25), end="interrupted") + host(1, range(50, 100))
-    info = gathered(own, segments)
-    msgspec.structs.replace(info, complete=True, segments=[]).save(own, sync=False)
-    shutil.rmtree(own / "records")
-    manifest.write(own, sync=False)
-    assert gather(own, [save(tmp_path / "part", segments)], note=said.append) == info
-    assert said == []
 
 
 def test_a_folder_whose_run_logged_nothing_takes_no_other_runs_logs(tmp_path):
@@ -115,29 +102,6 @@ def test_two_virtual_runs_of_one_scenario_are_not_mixed(tmp_path):
         save(tmp_path / name, segments)
     with pytest.raises(InputError, match="another run"):
         gather(tmp_path / "a", [tmp_path / "b"])
-
-
-def test_a_host_that_left_in_good_order_may_have_rejoined(tmp_path):
-    own = tmp_path / "own"
-    assert not gathered(own, host(0) + host(1, range(25), end="interrupted")).complete
-    gather(own, [save(tmp_path / "later", host(1, range(50, 100)))])
-    assert [row[0] for row in rows(own, "rounds") if row[1] == "isle/b"][-1] == 99
-
-
-def test_a_short_lived_spare_takes_back_no_rows_that_were_gathered(tmp_path):
-    own, said = tmp_path / "own", []
-    gathered(own, host(0) + host(1, end=None))
-    before = records(own)
-    gather(own, [save(tmp_path / "spare", host(1, range(30, 40), end=None))], note=said.append)
-    assert records(own) == before
-    assert "overrule" in said[0]
-
-
-def test_a_log_that_has_lost_its_start_keeps_the_folders_keys(tmp_path):
-    (tmp_path / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
-    PublicKeys({"isle/a": "11" * 32}).save(tmp_path)
-    gathered(tmp_path, host(0, end=None)[1:])
-    assert json.loads((tmp_path / "keys.json").read_text())["nodes"] == {"isle/a": "11" * 32}
 
 
 @pytest.mark.parametrize("entry", ["records", "run.json", "host-1"])
@@ -179,20 +143,20 @@ def test_gather_follows_no_link(shell, link, target):
 def test_hosts_that_share_a_folder_gather_it_in_turn(shell, monkeypatch):
     """Another host's command has the folder when this one has collected its records."""
     own = save(shell.folder / "o", host(0) + host(1))
-    other, held = ExitStack(), []
+    other, held, done = ExitStack(), [], Answer(None, "")
     other.enter_context(folders.running(own))
-    monkeypatch.setattr(commands, "collect", lambda *_: [])
+    monkeypatch.setattr(fetching, "from_afar", lambda *_: [])
     monkeypatch.setattr(terminal, "note", lambda text: "waiting" in text and other.close())
-    monkeypatch.setattr(runs, "judged", lambda *_: held.append(folders.is_running(own)) or DONE)
+    monkeypatch.setattr(runs, "judged", lambda *_: held.append(folders.is_running(own)) or done)
     with other:
-        done = CliRunner().invoke(runs.gather, [str(own), "--hosts", "127.0.0.1,127.0.0.2"])
-    assert (done.exit_code, held) == (0, [True])
+        ended = CliRunner().invoke(runs.gather, [str(own), "--hosts", "127.0.0.1,127.0.0.2"])
+    assert (ended.exit_code, held) == (0, [True])
 
 
 def test_a_new_folder_takes_the_hosts_own_out_folders(shell):
     for number in 0, 1:
         save(shell.folder / f"out-{number}" / f"host-{number + 1}", host(number))
-    save(shell.folder / "out-1" / "earlier-0123-host-2", host(1), "an earlier run")
+    save(shell.folder / "out-1" / "earlier-0123-host-2", host(1), ANOTHER)
     with shell.start("gather", "new", "out-0", "out-1", "--no-report") as process:
         said = process.communicate()[1]
     assert process.returncode != 2, said
@@ -242,7 +206,7 @@ def test_a_kill_at_any_step_changes_nothing_that_the_next_gathering_makes(tmp_pa
 def random_part(folder, draw):
     """A host's folder as of some round: of this run or another, and maybe damaged or finished."""
     number, count = draw.randrange(2), draw.randint(1, 4)
-    run = draw.choice(["a run"] * 4 + ["another"])
+    run = draw.choice([RUN] * 4 + [ANOTHER])
     save(folder, host(number)[:count] + host(1 - number)[: draw.randrange(5)], run)
     notices = [f"{run} {one}".encode() for one in range(count)]
     path = put_store(folder, f"isle/{'ab'[number]}", image(25 * count - 5, notices))
@@ -268,7 +232,7 @@ def is_refused(folder, parts):
 @pytest.mark.parametrize("seed", range(25))
 def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path, seed):
     draw, own, others = random.Random(seed), tmp_path / "own", tmp_path / "others"
-    put_store(own, "isle/a", image(20, [b"a run 0"]))
+    put_store(own, "isle/a", image(20, [f"{RUN} 0".encode()]))
     gathered(own, host(0)[:1])
     offered = [random_part(others / str(number), draw) for number in range(6)]
     held, outside = holdings(own), everything(others)
@@ -286,18 +250,21 @@ def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path
         assert manifest.problems(own) == []
         assert not held - holdings(own)
         held = holdings(own)
-        assert not [key for key in held if "another" in repr(key)]
+        assert not [key for key in held if ANOTHER in repr(key)]
     assert everything(others) == outside
 
 
-def test_a_kill_at_any_step_costs_no_store_that_a_rejoin_writes_afterwards(tmp_path):
-    start, isolated = save(tmp_path / "start", host(0, range(50), end=None)), image(90, [b"liar"])
+def test_a_kill_at_any_step_costs_no_store_that_a_resume_writes_afterwards(tmp_path):
+    start, isolated = (
+        save(tmp_path / "start", life(SCENARIO, 0, range(50), end=None)),
+        image(90, [b"liar"]),
+    )
     put_store(start, "isle/a", image(40))
     for step in itertools.count():
         own = shutil.copytree(start, tmp_path / str(step))
         if not killed_at(step, own, []):
             break
-        path = put_store(save(own, host(0, range(60, 100), end=None)), "isle/a", isolated)
+        path = put_store(save(own, life(SCENARIO, 0, range(60, 100), end=None)), "isle/a", isolated)
         gather(own, sync=False)
         assert (path.read_bytes() == isolated, manifest.problems(own)) == (True, []), step
     assert step > 20
@@ -309,15 +276,18 @@ def test_a_folder_knows_its_logs_without_run_json_though_its_scenario_was_rewrit
 ):
     own, segments = tmp_path / "own", host(0) + host(1)
     (event,) = pair({"at": 50, "do": "trip", "nodes": ["isle/a"]}).events
-    segments[0].injected = [injected(event)]
-    run, before, path = gathered(own, segments).run, records(own), own / "run.json"
+    run, before, path = (
+        gathered(own, segments, injected=[event]).run,
+        records(own),
+        own / "run.json",
+    )
     path.write_text("" if damage == "lost" else path.read_text().replace(run, run[::-1]))
     other = host(0) + host(1)
     for segment in filter(lambda one: one.start, other):
         segment.start.keys.nodes = dict.fromkeys(segment.start.keys.nodes, "22" * 32)
     with pytest.raises(InputError, match="another run"):
-        gather(own, [save(tmp_path / "other", other, "another")])
-    gather(own, [save(tmp_path / "part", segments)])
+        gather(own, [save(tmp_path / "other", other, ANOTHER)])
+    gather(own, [save(tmp_path / "part", segments, injected=[event])])
     assert records(own) == before
 
 
@@ -330,7 +300,7 @@ def test_a_part_that_was_set_aside_is_found_though_no_other_folder_names_its_run
     (failed / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
     with pytest.raises(InputError, match="not a run folder"):
         gather(failed)
-    second = save(out / "earlier-4567-host-1", host(1), "another")
+    second = save(out / "earlier-4567-host-1", host(1), ANOTHER)
     with pytest.raises(InputError, match="4567-host-1: these are of several runs"):
         gather(out)
     shutil.rmtree(second)
@@ -379,20 +349,3 @@ def test_a_users_copy_of_the_scenario_does_not_make_a_folder_the_runs(tmp_path):
         gather(site, [part])
     (site / "report.html").rename(site / "mine.html")
     assert gather(site, [part]).complete
-
-
-def test_a_kill_at_any_step_leaves_no_store_of_a_replaced_host_in_place_of_its_spares(tmp_path):
-    start, isolated = save(tmp_path / "start", host(0, end=None)), image(80, [b"liar"])
-    put_store(start, "isle/a", image(95))
-    (start / "records/part.json").write_text('{"nodes": {"isle/a": [0, 0]}, "incarnation": 0}')
-    spare, resumed = save(tmp_path / "spare", host(0, range(40, 100), end=None)), 0
-    put_store(spare, "isle/a", isolated)
-    for step in itertools.count():
-        own = shutil.copytree(start, tmp_path / str(step))
-        if not killed_at(step, own, [spare]):
-            break
-        if (own / ".gathering" / manifest.FILE_NAME).exists():
-            gather(own, sync=False)  # the spare's folder may be gone
-            assert (own / "state/isle/a/store").read_bytes() == isolated, step
-            resumed += 1
-    assert resumed > 5

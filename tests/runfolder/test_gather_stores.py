@@ -2,24 +2,65 @@
 
 import os
 import shutil
-from contextlib import closing
 
-import msgspec
 import pytest
-from gather_rigs import everything, flip, host
-from log_rigs import gathered, image, life, pair, put_store, rows, save
+from gather_rigs import SCENARIO, everything, flip, host
+from log_rigs import ANOTHER, gathered, image, life, pair, put_store, save, with_stores
 
-from gridsieve.engine.cluster.saved import PartFile, Saved, log_stores
-from gridsieve.engine.live.hostlog import HostLog
-from gridsieve.engine.live.part import Terms
 from gridsieve.errors import InputError
+from gridsieve.gathering import shared
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, store
-from gridsieve.records.info import Rival
-from gridsieve.records.segment import Segment, SegmentKey
+from gridsieve.records.saved import pages_of
+from gridsieve.records.segment import Saved
 from gridsieve.runfolder import manifest
 from gridsieve.system import folders
 from gridsieve.tools.explain import explain
+
+
+def alone(rounds, scenario=SCENARIO):
+    """The log of a run on one machine that was killed."""
+    return life(scenario, 0, rounds, end=None)
+
+
+def test_a_store_is_its_last_checkpoint_with_the_changes_since(tmp_path):
+    segments = alone(range(100))
+    with_stores(segments[0], (0, 0, image(10, [b"wiped since"])))
+    with_stores(segments[1], (0, 0, image(40)), (0, 1, image(41)))
+    segments[3].saved = [Saved(0, pages={1: pages_of(image(90, [b"liar"]))})]
+    gathered(tmp_path, segments)
+    found = [store.read(tmp_path / "state/isle" / bus) for bus in "ab"]
+    assert [(one.setpoint, one.notices) for one in found] == [(1.04, []), (1.09, [b"liar"])]
+
+
+@pytest.mark.parametrize(("end", "round"), [(None, 52), ("finished", 40)])
+def test_the_disk_of_a_killed_run_keeps_what_it_has_beyond_its_log(tmp_path, end, round):
+    segments = life(pair(rounds=50), 0, range(50), end=end)
+    with_stores(segments[-1], (0, 0, image(40)))
+    path = put_store(tmp_path, "isle/a", image(52))
+    gathered(tmp_path, segments)
+    assert (path.read_bytes(), manifest.problems(tmp_path)) == (image(round), [])
+
+
+def test_nor_is_a_store_that_its_log_has_as_it_is_written_anew(tmp_path):
+    with_stores((segments := alone(range(50)))[-1], (0, 0, image(40)))
+    path = put_store(tmp_path, "isle/a", spacious := image(40) + bytes(2 * store.PAGE))
+    gathered(tmp_path, segments)
+    assert (path.read_bytes(), manifest.problems(tmp_path)) == (spacious, [])
+
+
+@pytest.mark.parametrize("end", [None, "asked"])
+def test_a_fenced_host_that_ran_on_does_not_give_the_stores(tmp_path, end):
+    """Its disk is the run's folder, so even a store that the next owner never wrote is replaced."""
+    later, isolated = life(SCENARIO, 0, range(50, 75), end=end), image(70, [b"isolation"])
+    later[0].start.hosts[0].name = "the spare"
+    with_stores(later[-1], (0, 0, isolated))
+    paths = [put_store(tmp_path, node, image(95)) for node in ("isle/a", "isle/b")]
+    gathered(tmp_path, alone(range(50)) + later)
+    assert ([path.read_bytes() for path in paths], manifest.problems(tmp_path)) == (
+        [isolated, b""],
+        [],
+    )
 
 
 def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path):
@@ -42,17 +83,6 @@ def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path
     assert manifest.problems(own) == []
 
 
-@pytest.mark.parametrize("more", [False, True], ids=["the same logs", "another host's too"])
-def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path, more):
-    own = tmp_path / "own"
-    put_store(own, "isle/a", image(40))
-    gathered(own, host(0, range(50), end=None))
-    put_store(own, "isle/a", image(90))
-    named = manifest.problems(own)
-    gather(own, [save(tmp_path / "more", host(1))] * more)
-    assert manifest.problems(own) == named != []
-
-
 def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
     own = tmp_path / "own"
     for node in "isle/a", "reef/a":
@@ -68,12 +98,12 @@ def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
     assert manifest.problems(own) == []
 
 
-def test_stores_are_not_called_altered_once_host_0_has_rejoined(tmp_path):
+def test_stores_are_not_called_altered_once_the_run_has_gone_on(tmp_path):
     put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
+    gathered(tmp_path, alone(range(50)))
     put_store(tmp_path, "isle/a", image(90))
     assert "store is damaged" in manifest.problems(tmp_path)[0]
-    save(tmp_path, host(0, range(60, 100), end=None))
+    save(tmp_path, alone(range(60, 100)))
     (problem,) = manifest.problems(tmp_path)
     assert "gridsieve gather" in problem
     with folders.running(tmp_path):
@@ -83,7 +113,7 @@ def test_stores_are_not_called_altered_once_host_0_has_rejoined(tmp_path):
 
 def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):
     put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
+    gathered(tmp_path, alone(range(50)))
     path = tmp_path / manifest.FILE_NAME
     sound = path.read_bytes()
     flip(path, sound.index(b"  state/isle/a/store") - 1)
@@ -91,22 +121,22 @@ def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):
     assert path.read_bytes() == sound
 
 
-@pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["rejoined", "copied again"])
+@pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["resumed", "copied again"])
 def test_a_store_that_was_written_after_a_gathering_is_not_damaged(tmp_path, more):
     put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
+    gathered(tmp_path, alone(range(50)))
     put_store(tmp_path, "isle/a", image(90))
-    gathered(tmp_path, host(0, more, end=None))
+    gathered(tmp_path, alone(more))
     assert manifest.problems(tmp_path) == []
     assert store.read(tmp_path / "state/isle/a").setpoint == 1.09
 
 
 @pytest.mark.parametrize("other", ["finished", "killed", "stores alone"])
 def test_another_runs_stores_are_refused(tmp_path, other):
-    own, part = save(tmp_path / "a", host(0, range(50), end=None)), tmp_path / "b"
+    own, part = save(tmp_path / "a", alone(range(50))), tmp_path / "b"
     put_store(own, "isle/a", image(40))
     put_store(part, "isle/a", image(90))
-    save(part, host(0) + host(1) if other != "stores alone" else [], "another")
+    save(part, host(0) + host(1) if other != "stores alone" else [], ANOTHER)
     if other == "finished":
         gather(part)
     before = everything(tmp_path)
@@ -115,57 +145,19 @@ def test_another_runs_stores_are_refused(tmp_path, other):
     assert everything(tmp_path) == before
 
 
-def test_an_old_disk_that_comes_back_after_the_end_leaves_the_final_stores(tmp_path):
-    spare = host(1, range(40, 100))
-    spare[-1].stores = [(0, 1, image(90))]
-    old = Segment(SegmentKey(1, 1 << 31, 0), stores=[(0, 1, image(20))], end="finished")
-    gathered(tmp_path, [*host(0), *host(1, range(25), end=None), *spare, old])
-    assert store.read(tmp_path / "state/isle/b").setpoint == 1.09
-
-
 def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
     own, part = tmp_path / "own", save(tmp_path / "part", host(0, end=None))
     put_store(own, "isle/a", image(40, [b"isolation"]))
     flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
-    gathered(own, host(0, range(50), end=None), part)
+    gathered(own, alone(range(50)), part)
     assert store.read(own / "state/isle/a").notices == [b"isolation"]
-
-
-@pytest.mark.parametrize("rejoined", [False, True])
-def test_without_a_list_of_segments_only_later_rounds_account_for_a_later_store(tmp_path, rejoined):
-    put_store(tmp_path, "isle/a", image(40))
-    info = gathered(tmp_path, host(0, range(50), end=None))
-    msgspec.structs.replace(info, segments=[]).save(tmp_path, sync=False)
-    manifest.write(tmp_path, sync=False)
-    put_store(tmp_path, "isle/a", image(90))
-    gathered(tmp_path, host(0, range(60, 100), end=None) * rejoined)
-    assert ("state/isle/a/store" in str(manifest.problems(tmp_path))) != rejoined
-
-
-@pytest.mark.parametrize("logs_them", [False, True], ids=["on its disk", "in its log too"])
-@pytest.mark.parametrize("spare_left", ["final stores", "a disk", "no store"])
-def test_a_replaced_host_that_ran_on_does_not_give_the_stores(tmp_path, spare_left, logs_them):
-    own, old, new = (tmp_path / name for name in ("own", "old", "new"))
-    cut_off = host(1, end="interrupted" if logs_them else None)
-    cut_off[-1].stores = [(0, 1, image(95))] * logs_them
-    put_store(save(old, cut_off), "isle/b", image(95))
-    (old / "records/part.json").write_text('{"nodes": {"isle/b": [0, 1]}, "incarnation": 0}')
-    spare, isolated = host(1, range(40, 90), end=None), image(80, [b"isolation"])
-    if spare_left == "final stores":
-        spare[-1].end, spare[-1].stores = "interrupted", [(0, 1, isolated)]
-    elif spare_left == "a disk":
-        put_store(new, "isle/b", isolated)
-    gathered(own, host(0), save(new, spare))
-    gather(own, [old])
-    taken = [path.read_bytes() for path in own.glob("state/isle/b/store")]
-    assert taken == [isolated] * (spare_left != "no store")
 
 
 @pytest.mark.parametrize("source", ["its log", "its disk", "a backup"])
 def test_a_part_with_some_of_the_logs_gives_a_finished_folder_its_store_back(tmp_path, source):
-    own, guest, said = tmp_path / "own", host(1), []
-    guest[-1].stores = [(0, 1, image(90))]
-    gathered(own, host(0) + guest)
+    own, guest, said = tmp_path / "own", host(0), []
+    with_stores(guest[-1], (0, 1, image(90)))
+    gathered(own, host(1) + guest)
     parts = [save(tmp_path / "part", guest if source == "its log" else guest[:-1])]
     if source == "its disk":
         put_store(parts[0], "isle/b", image(90))
@@ -179,11 +171,11 @@ def test_a_part_with_some_of_the_logs_gives_a_finished_folder_its_store_back(tmp
 def test_a_backup_takes_back_no_later_store_where_the_tables_stay(tmp_path):
     own = tmp_path / "own"
     put_store(own, "isle/a", image(40))
-    gathered(own, host(0, range(50), end=None))
+    gathered(own, alone(range(50)))
     backup = shutil.copytree(own, tmp_path / "backup")
     for folder in own, backup:
         flip(log.files(folder)[0], 100)
-    path = put_store(save(own, host(0, range(60, 100), end=None)), "isle/a", image(90))
+    path = put_store(save(own, alone(range(60, 100))), "isle/a", image(90))
     gather(own, [backup])
     assert path.read_bytes() == image(90)
 
@@ -194,74 +186,10 @@ def test_a_backup_takes_back_no_later_store_where_the_tables_stay(tmp_path):
 def test_a_sound_store_stands_against_its_damaged_twin(tmp_path, at, rotten, record):
     sound = image(40, [record])
     for name in "own", "part":
-        put_store(save(tmp_path / name, host(0, range(50), end=None)), "isle/a", sound)
+        put_store(save(tmp_path / name, alone(range(50))), "isle/a", sound)
     flip(tmp_path / rotten / "state/isle/a/store", at)
     gather(tmp_path / "own", [tmp_path / "part"])
     assert (tmp_path / "own/state/isle/a/store").read_bytes() == sound
-
-
-def offered(folder, segments, data, incarnation=0, **options):
-    """Host 1's log, once it has added the store on its disk as it does for ``gather --hosts``."""
-    path = put_store(save(folder, segments), "isle/b", data)
-    part = Saved("", Terms("a run", [], 0), "", 0, {"isle/b": (0, 1)}, incarnation=incarnation)
-    with closing(HostLog(folder, 1)) as held:
-        log_stores(held, folder, 1, part, **options)
-    path.unlink()
-    return folder
-
-
-@pytest.mark.parametrize("order", [(20, 90), (90, 20)])
-def test_a_snapshots_stores_do_not_shadow_those_of_the_disk(tmp_path, order):
-    own = save(tmp_path / "own", host(0))
-    for round in order:
-        info = gather(own, [offered(tmp_path / str(round), host(1, end=None), image(round))])
-    assert store.read(own / "state/isle/b").setpoint == 1.09
-    assert not info.hosts[1].lost
-
-
-def test_the_stores_of_a_restarted_host_of_an_older_release_are_taken(tmp_path):
-    """Its ``part.json`` does not say which start last ran, and its log has no mark."""
-    lives = host(1, range(25), end=None) + host(1, range(40, 100), end=None)
-    gathered(tmp_path / "own", host(0), offered(tmp_path / "part", lives, image(90)))
-    assert store.read(tmp_path / "own/state/isle/b").setpoint == 1.09
-
-
-def test_logging_an_altered_store_does_not_seal_it(tmp_path):
-    own = tmp_path / "own"
-    gather(save(own, host(0)), [offered(tmp_path / "sound", host(1, end=None), image(40))])
-    put_store(own, "isle/b", image(90))
-    gather(own, [offered(tmp_path / "altered", host(1, end=None), image(90))])
-    assert store.read(own / "state/isle/b").setpoint == 1.04
-
-
-@pytest.mark.parametrize("into", ["its folder", "another", "its folder, whose tables stay"])
-def test_a_store_with_a_torn_page_keeps_what_a_rejoin_has_added(tmp_path, into):
-    part, left = tmp_path / "part", host(1, range(50), end="interrupted")
-    left[-1].stores = [(0, 1, image(40))]
-    gathered(part, left)
-    if "stay" in into:
-        flip(log.files(part)[0], 100)
-    path = put_store(save(part, host(1, range(60, 100), end=None)), "isle/b", image(90, [b"liar"]))
-    flip(path, 30)
-    own = save(tmp_path / "own", host(0)) if into == "another" else part
-    gather(own, [part])
-    assert store.read(own / "state/isle/b").notices == [b"liar"]
-
-
-def test_a_dead_host_that_offers_its_disk_has_not_restarted(tmp_path):
-    dead = host(1, range(50), end=None)
-    info = gathered(
-        tmp_path / "own", host(0), offered(tmp_path / "part", dead, image(40), offered=True)
-    )
-    kinds = {row[4] for row in rows(tmp_path / "own", "faults")}
-    assert (kinds & {"lost", "restart"}, info.hosts[1].lost) == ({"lost"}, True)
-
-
-def test_the_stores_of_a_host_that_left_before_the_end_are_not_final(tmp_path):
-    """It may have rejoined since, in a log that is not here."""
-    info = gathered(tmp_path, host(0) + host(1, range(50), end="interrupted"))
-    assert [(one.final, one.lost) for one in info.hosts] == [(True, False), (False, False)]
-    assert [one.left for one in info.hosts] == [None, 50]
 
 
 @pytest.mark.parametrize(
@@ -274,34 +202,24 @@ def test_a_sealed_store_that_a_crash_event_has_set_back_since_is_not_lost(
     crash = {"at": until - 5, "until": until, "do": "crash", "nodes": ["isle/a"], "disk": disk}
     scenario = pair(crash)
     put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, life(scenario, 0, range(50), hosts=2, end=None))
+    gathered(tmp_path, alone(range(50), scenario))
     put_store(tmp_path, "isle/a", image(10) if disk == "old" else b"")
-    gathered(tmp_path, life(scenario, 0, range(60, 90), hosts=2, end=None))
+    gathered(tmp_path, alone(range(60, 90), scenario))
     assert ("state/isle/a/store" in str(manifest.problems(tmp_path))) == named
 
 
-def test_no_flipped_bit_in_a_part_file_passes_for_other_terms(tmp_path):
-    file = PartFile(tmp_path)
-    file.saved = Saved("", Terms("a run", [[7401]], 9), "boot", 1234.5, {"isle/b": (0, 1)})
-    file.change(incarnation=70)
-    assert PartFile(tmp_path).saved == file.saved
-    path = tmp_path / "records/part.json"
-    for at in range(path.stat().st_size):
-        flip(path, at)
-        found = PartFile(tmp_path)
-        assert found.damaged or found.saved == file.saved, path.read_text()
-        flip(path, at)
-
-
 @pytest.mark.parametrize("writes", [False, True])
-def test_a_store_that_a_running_controller_has_open_stays_in_its_place(tmp_path, writes):
+def test_a_store_that_a_running_controller_has_open_stays_in_its_place(
+    tmp_path, writes, monkeypatch
+):
     """Where no lock holds between nodes, nothing keeps a gathering out of a run that goes on."""
     path = put_store(tmp_path, "isle/a", image(60))
     with path.open("r+b", buffering=0) as file:
 
-        def rival():
+        def meanwhile(*words, write=shared.write_scenario):
             file.write(image(110) if writes else b"")
-            return Rival.NONE
+            write(*words)
 
-        gathered(tmp_path, life(pair(), 0, range(75), end=None), rival=rival)
+        monkeypatch.setattr(shared, "write_scenario", meanwhile)
+        gathered(tmp_path, alone(range(75)))
         assert os.path.samestat(os.fstat(file.fileno()), path.stat())

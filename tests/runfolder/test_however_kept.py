@@ -10,20 +10,21 @@ import random
 
 import numpy as np
 import pytest
-from follow_rigs import Host, as_live, frames_of
-from log_rigs import save
+from follow_rigs import Host, as_live, concluded, frames_of
+from log_rigs import RUN, Book, save
 from msgspec.structs import replace
 
 from gridsieve import judge
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.concluding import give_verdict
-from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.verdicts import Verdicts
+from gridsieve.gathering import absent
+from gridsieve.gathering.conclusion import Conclusion
 from gridsieve.gathering.gather import gather
 from gridsieve.records import layouts, log
 from gridsieve.records.info import saved_info
 from gridsieve.records.observations import Thinned
 from gridsieve.records.segment import Host as Machine
+from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import sizes
 
 SEEDS = range(*map(int, os.environ.get("GRIDSIEVE_SEEDS", "0:3").split(":")))
@@ -63,16 +64,16 @@ def drawn_plan(draw):
     )
 
 
-def played(plan, segments, folders, is_spread):
-    """Each host logs what its judge orders. The hosts of one cell have each other's logs too."""
-    hosts = [Host(folder, plan, index) for index, folder in enumerate(folders)]
-    for segment in sorted(segments, key=lambda one: one.rounds):
-        own = hosts[segment.key.host]
-        segment.observations += [one for one in own.findings if isinstance(one, Thinned)]
-        own.findings.clear()
-        own.take(log.encode("a run", segment))
-        if is_spread:
-            hosts[1 - own.index].log.append(own.frames[-1])
+def played(plan, segments, folders):
+    """Each owner logs what its judge orders, and its helper's segments too."""
+    book = Book()
+    hosts = [Host(folder, plan, index, book) for index, folder in enumerate(folders)]
+    for segment in sorted(segments, key=lambda one: (one.rounds, -one.key.seat)):
+        own = hosts[segment.key.cell[0]]
+        if not segment.key.seat:
+            segment.observations += [one for one in own.findings if isinstance(one, Thinned)]
+            own.findings.clear()
+        own.take(log.encode(RUN, segment))
     return hosts
 
 
@@ -82,7 +83,7 @@ def followed(plan, segments, folder):
     for segment in segments:
         segment.observations += [one for one in host.findings if isinstance(one, Thinned)]
         host.findings.clear()
-        host.take(log.encode("a run", segment))
+        host.take(log.encode(RUN, segment))
     return host
 
 
@@ -97,30 +98,41 @@ def results(folder):
     return {path.read_bytes() for name in ("summary*", "report*") for path in folder.glob(name)}
 
 
+def helped(segment, nodes, kept):
+    """It gives all but so many controllers to a helper on the other host. Returns that one's."""
+    number = segment.key.stream
+    if segment.start:
+        owner = replace(segment.start.hosts[0], nodes=nodes[:kept])
+        segment.start = replace(
+            segment.start, hosts=[owner, Machine(f"h{1 - number}", nodes[kept:], [])]
+        )
+    key = replace(SegmentKey.first({number: 0}, seat=1), number=segment.key.number)
+    mate = Segment(key, segment.rounds, [one for one in segment.rows if one.node >= kept])
+    segment.rows = [one for one in segment.rows if one.node < kept]
+    mate.end = segment.end and "released"
+    mate.observations = [one for one in segment.observations if one.node in nodes[kept:]]
+    segment.observations = [one for one in segment.observations if one not in mate.observations]
+    return mate
+
+
 def spread_and_stopped(plan, segments, draw):
-    """Each host runs some controllers of the other's island. Host 1 may miss the stop."""
-    kept, end = draw.randrange(1, 5), draw.randrange(3000, ROUNDS, 100)
-    logs = [[one for one in segments if one.key.host == at] for at in (0, 1)]
-    nodes = [one.nodes for one in plan.islands]
-    hosts = [
-        Machine(f"h{at}", sorted(nodes[at][:kept] + nodes[1 - at][kept:]), [name])
-        for at, name in enumerate(ISLANDS)
-    ]
+    """Each host runs some controllers of the other's island. Host 1 may obey the stop later."""
+    kept, end, found = draw.randrange(1, 5), draw.randrange(3000, ROUNDS - 100, 100), []
+    for number, last in enumerate((end, end + draw.choice([0, 100]))):
+        own = [one for one in segments if one.key.stream == number and one.rounds <= last]
+        own[-1].end = "asked"
+        found += own + [helped(one, plan.islands[number].nodes, kept) for one in own]
+    return found
 
-    def home(island, node):
-        return island if node < kept else 1 - island
 
-    for pair in zip(*logs, strict=True):
-        rows, stores = pair[0].rows + pair[1].rows, pair[0].stores + pair[1].stores
-        for at, one in enumerate(pair):
-            one.rows = [own for own in rows if home(own.island, own.node) == at]
-            one.stores = [own for own in stores if home(*own[:2]) == at]
-            one.start = one.start and replace(one.start, hosts=hosts)
-    for own in logs[: draw.choice([1, 2, 2])]:
-        finished, own[:] = own[-1], [one for one in own if one.rounds <= end]
-        own[-1].end, own[-1].stop_round = "asked", end
-        own[-1].start, own[-1].stores = finished.start, finished.stores
-    return logs[0] + logs[1]
+def taken_over(segments, at):
+    """Host 1 is lost in this round, and comes back to go on from there."""
+    (start,) = (one.start for one in segments if one.start and one.key.stream == 1)
+    later = [one for one in segments if one.key.stream == 1 and one.rounds > at]
+    for number, one in enumerate(later):
+        one.key = SegmentKey(1, 1, number)
+    for one in later[:1]:
+        one.start = replace(start, first_round=at, epochs={1: 1})
 
 
 @pytest.mark.parametrize("is_spread", [False, True], ids=["apart", "spread and stopped"])
@@ -130,18 +142,23 @@ def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(
 ):
     draw, top = random.Random(seed), shell.folder
     plan = drawn_plan(draw)
-    lost_at = draw.choice([ROUNDS, ROUNDS, draw.randrange(3000, ROUNDS)])
+    lost_at = draw.choice([ROUNDS, draw.randrange(1000, ROUNDS, 100)])
     segments = as_live(frames_of(plan, top / "virtual", rounds=100), plan)
-    segments = spread_and_stopped(plan, segments, draw) if is_spread else segments
-    segments = [one for one in segments if one.key.host == 0 or one.rounds <= lost_at]
+    if is_spread:
+        segments = spread_and_stopped(plan, segments, draw)
+    else:
+        taken_over(segments, lost_at)
     gather(save(top / "whole", segments), workers=1, sync=False)
     judge.save(whole := judge.judge(top / "whole", workers=1), top / "whole")
     right = answers(json.loads((top / "whole/summary.json").read_bytes()))
 
     out, verdicts = top / "run", Verdicts(workers=1, islands=draw.choice([None, []]))
-    hosts = played(plan, segments, [out, out / "host-1"], is_spread)
-    with gathering(out, verdicts):
-        give_verdict(out, plan, {one.folder: one.judge for one in hosts}, verdicts, pytest.fail)
+    ledger, store = concluded(plan, played(plan, segments, [out, out / "host-1"]))
+    verdicts.conclusion = Conclusion.decode(ledger.verdict.payload)
+    if verdicts.islands is None:
+        gather(out, workers=1, sync=False)
+    else:
+        absent.seal(out, plan, ledger, store)
     judge.save(verdicts.on(out), out)
     own = (out / "summary.json").read_bytes()
     assert answers(json.loads(own)) == right
@@ -171,18 +188,13 @@ def test_every_command_gives_the_answers_of_the_whole_run_and_loses_no_result(
 
 
 def spread(top, events=()):
-    """An island's segments in pairs, as if host 1 had run all of its controllers but the first."""
+    """An island's segments in pairs, as if a helper had run all its controllers but the first."""
     island = {"name": "a", "controllers": 5, "degree": 4}
     keys = {"rounds": ROUNDS, "island": [island], "event": [*events]}
     plan = scenarios.from_dict(keys)
     pairs, nodes = [], plan.islands[0].nodes
     for one in as_live(frames_of(plan, top / "virtual", rounds=100), plan):
-        if one.start:
-            one.start.hosts = [Machine("h0", nodes[:1], ["a"]), Machine("h1", nodes[1:], [])]
-        mate = replace(one, key=replace(one.key, host=1), notes=[], stores=[], observations=[])
-        mate.rows = [rows for rows in one.rows if rows.node > 0]
-        one.rows = [rows for rows in one.rows if rows.node <= 0]
-        pairs.append((one, mate))
+        pairs.append((one, helped(one, nodes, 1)))
     return scenarios.from_dict(keys | {"disk_budget_gb": 1e-4}), pairs
 
 
@@ -200,7 +212,7 @@ def test_a_break_in_a_log_that_comes_late_is_not_thinned_unseen(tmp_path):
     gather(save(tmp_path / "whole", segments), workers=1, sync=False)
     assert judge.judge(tmp_path / "whole", workers=1).promises["range"] == "broken"
 
-    segments.sort(key=lambda one: 4200 if one.key.host and 600 < one.rounds < 4200 else one.rounds)
+    segments.sort(key=lambda one: 4200 if one.key.seat and 600 < one.rounds < 4200 else one.rounds)
     gather(followed(plan, segments, tmp_path / "run").folder, workers=1, sync=False)
     assert judge.judge(tmp_path / "run", workers=1).promises["range"] == "broken"
 
@@ -208,7 +220,7 @@ def test_a_break_in_a_log_that_comes_late_is_not_thinned_unseen(tmp_path):
 def test_a_spread_islands_budget_counts_the_logs_of_all_its_hosts(tmp_path):
     plan, pairs = spread(tmp_path)
     segments = [one for pair in pairs for one in pair]
-    logged = sum(len(log.encode("a run", one)) for one in segments)
+    logged = sum(len(log.encode(RUN, one)) for one in segments)
     plan = replace(plan, disk_budget_gb=(1.5 * logged + 5 * sizes.STORE_BYTES) / 1e9)
     host = followed(plan, segments, tmp_path / "run")
     assert gather(host.folder, workers=1, sync=False).thinned
@@ -223,13 +235,12 @@ def test_a_spread_run_gives_the_same_answers_however_late_a_log_comes(seed, tmp_
     plan, pairs = spread(tmp_path, draw.sample([cut, drawn_event(draw, "a")], draw.randrange(3)))
     if end < ROUNDS:
         for last, finished in zip(pairs[end // 100 - 1], pairs[-1], strict=True):
-            last.end, last.stop_round, last.start = "asked", end, finished.start
-            last.stores = finished.stores
+            last.end = "released" if finished.key.seat else "asked"
     if draw.random() < 0.5:
         break_range(pairs[draw.randrange(3, end // 100)][1])
     segments = [one for pair in pairs for one in pair if one.rounds <= end]
     save(tmp_path / "whole", segments)
-    segments.sort(key=lambda one: away.stop if one.key.host and one.rounds in away else one.rounds)
+    segments.sort(key=lambda one: away.stop if one.key.seat and one.rounds in away else one.rounds)
     followed(plan, segments, tmp_path / "run")
     found = []
     for folder in tmp_path / "whole", tmp_path / "run":

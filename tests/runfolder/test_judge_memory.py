@@ -2,21 +2,22 @@
 
 import gc
 import tracemalloc
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
 from follow_rigs import Host, trouble
 from hypothesis import given
 from hypothesis import strategies as st
-from log_rigs import NODES, life, pair, start
+from log_rigs import NODES, RUN, life, pair, start
 
 from gridsieve import judge
 from gridsieve.engine.live.recorder import Recorder
-from gridsieve.gathering.conclusion import conclude
+from gridsieve.gathering import history
 from gridsieve.gathering.gather import gather
-from gridsieve.gathering.history import History
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.witness import Witness
+from gridsieve.ledger.state import Ledger
 from gridsieve.records import log
 from gridsieve.records.observations import Behind, Overrun, SlowSync
 from gridsieve.records.segment import Segment, SegmentKey, to_spans
@@ -41,8 +42,9 @@ def telling(observations):
 
 
 def conclusions(outlines):
-    history = History(outlines)
-    return history.info(PLAN), sorted(map(repr, Witness(0, history, 10).faults(NODES, {})))
+    found = history.read(outlines, Ledger(), PLAN)
+    witness = Witness(found.tracks[0].lives, found.info.rounds_run)
+    return found.info, sorted(map(repr, witness.faults(NODES, {})))
 
 
 @given(st.lists(st.lists(SYNCS | LAGS | OVERRUNS, max_size=3), max_size=12), st.randoms())
@@ -63,14 +65,10 @@ def test_a_sync_that_lasts_and_a_lag_that_grows_take_no_more_outlines():
 
 
 def test_a_segment_tells_of_a_sync_once():
-    class Held(list):
-        add = list.extend
-
-    recorder = Recorder(held := Held(), "a run", SegmentKey(0, 0, 0), None)
+    recorder = Recorder(SimpleNamespace(run=RUN, scenario=PLAN, host=0), {}, 0, START)
     other, last, later = SlowSync(1, 7, "b"), SlowSync(1, 19, "a"), SlowSync(19, 25, "a")
     recorder.add(SlowSync(1, 7, "a"), other, SlowSync(1, 17, "a"), last, later)
-    recorder.cut(25)
-    assert log.decode(held[0]).observations == [other, last, later]
+    assert log.decode(recorder.cut(25)[0][0]).observations == [other, last, later]
 
 
 def test_a_step_leaves_no_witness_for_the_garbage_collector(tmp_path):
@@ -82,7 +80,7 @@ def test_a_step_leaves_no_witness_for_the_garbage_collector(tmp_path):
     try:
         before = witnesses()
         for segment in life(PLAN, 0, range(2000)):
-            host.take(log.encode("a run", segment))
+            host.take(log.encode(RUN, segment))
         assert witnesses() - before == 1
     finally:
         gc.enable()
@@ -98,7 +96,7 @@ def test_a_slow_disk_and_a_lagging_clock_leave_few_bytes_behind_the_judge(tmp_pa
     plan = pair(rounds=3800)
     nodes = [node for island in plan.islands for node in island.nodes]
     segments = trouble(life(plan, 0, range(3600)), nodes, longest=12, apart=2)
-    host, frames = Host(tmp_path, plan), [log.encode("a run", one) for one in segments]
+    host, frames = Host(tmp_path, plan), [log.encode(RUN, one) for one in segments]
     held_after(segments[:16])
     tracemalloc.start()
     before, after = held_after(segments[16:48]), held_after(segments[48:-1])
@@ -114,9 +112,9 @@ def test_what_was_folded_still_counts_for_the_verdict_and_for_a_new_pass(tmp_pat
     segments, host = trouble(life(PLAN, 0, range(4000)), NODES), Host(tmp_path, PLAN)
     if late:
         segments.insert(100, segments.pop(late))
-    host.take_all(log.encode("a run", one) for one in segments)
+    host.take_all(log.encode(RUN, one) for one in segments)
     again = host.judge.again
-    found = conclude(tmp_path, PLAN, {tmp_path: host.judge})
+    found = host.conclude()
     assert host.judge.again == again and bool(again) == bool(late)
     gather(tmp_path, sync=False)
     assert found.stands(tmp_path) and found.verdict == judge.judge(tmp_path)
@@ -136,7 +134,7 @@ def test_a_long_step_leaves_no_more_rows_than_a_short_one(tmp_path):
         assert host.judge.judged[1] > 1500
         return sum(one.size for one in traces) + pa.total_allocated_bytes() - before
 
-    frames = [log.encode("a run", one) for one in life(PLAN, 0, range(2000))]
+    frames = [log.encode(RUN, one) for one in life(PLAN, 0, range(2000))]
     held("warm", frames)
     short = held("short", *(frames[at : at + 16] for at in range(0, len(frames), 16)))
     assert held("long", frames) < 1.1 * short

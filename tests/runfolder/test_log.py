@@ -5,7 +5,7 @@ import os
 import random
 
 import pytest
-from log_rigs import life, pair, save
+from log_rigs import ANOTHER, RUN, life, pair, save
 
 from gridsieve.errors import InputError
 from gridsieve.records import log
@@ -26,7 +26,7 @@ def joined(segment):
 
 def test_segments_come_back_as_they_were_or_for_some_islands_only(tmp_path):
     assert read(save(tmp_path, SEGMENTS)) == SEGMENTS
-    first = log.decode(log.encode("a run", SEGMENTS[0]), range(1))
+    first = log.decode(log.encode(RUN, SEGMENTS[0]), range(1))
     assert (first.rows, first.notes) == ([r for r in SEGMENTS[0].rows if r.island == 0], [])
 
 
@@ -58,7 +58,7 @@ def test_a_flipped_bit_costs_its_own_segment_and_a_copy_makes_up_for_it(tmp_path
 
 
 def test_the_logs_of_two_runs_are_never_mixed(tmp_path):
-    folders = [save(tmp_path / run, SEGMENTS, run) for run in ("one", "two")]
+    folders = [save(tmp_path / run, SEGMENTS, run) for run in (RUN, ANOTHER)]
     with pytest.raises(InputError, match="a log of another run"):
         log.index(folders)
 
@@ -67,7 +67,7 @@ def test_a_log_whose_sync_failed_names_itself_and_confirms_nothing_more(tmp_path
     def fail(descriptor):
         raise OSError(errno.EIO, os.strerror(errno.EIO))
 
-    own, frame = log.Log(tmp_path, 0, 0), log.encode("a run", SEGMENTS[0])
+    own, frame = log.Log(tmp_path, 0), log.encode(RUN, SEGMENTS[0])
     with monkeypatch.context() as patch, pytest.raises(OSError) as caught:
         patch.setattr(os, "fdatasync", fail)
         own.append(frame)

@@ -3,12 +3,11 @@
 import json
 
 import pytest
-from log_rigs import life, pair, save
+from log_rigs import RUN, life, pair, save
 from msgspec.structs import replace
 
 import gridsieve
 from gridsieve import plugins
-from gridsieve.engine.live.part import Part
 from gridsieve.gathering.sources import mark_of
 from gridsieve.records import log
 from gridsieve.records.mark import Mark, difference
@@ -34,15 +33,8 @@ def test_a_difference_is_named(change, words):
 def test_the_logs_of_an_older_release_show_their_run_and_no_more(tmp_path):
     assert mark_of(tmp_path) is None
     found = mark_of(save(tmp_path, life(pair(), 0, range(100))))
-    assert found == Mark(run=log.run_id("a run").hex())
+    assert found == Mark(run=log.run_id(RUN).hex())
     assert difference(replace(OURS, run=found.run), found) is None
-
-
-def test_a_hosts_mark_follows_its_secret_and_the_nonce(tmp_path):
-    ours, theirs = (Part(pair(), tmp_path, secret=secret) for secret in (b"one", b"two"))
-    assert difference(ours.mark("n"), theirs.mark("n")) == "another secret"
-    assert difference(ours.mark("n"), ours.mark("m")).startswith("another run")
-    assert difference(ours.mark("n"), theirs.mark(None)) is None
 
 
 def test_a_plug_in_counts_by_its_content_and_not_by_its_folder(tmp_path):

@@ -7,11 +7,11 @@ import pytest
 from follow_rigs import as_live, frames_of
 from log_rigs import save
 
+import gridsieve
 from gridsieve import api
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.concluding import give_verdict
-from gridsieve.engine.verdicts import Verdicts
 from gridsieve.errors import InputError
+from gridsieve.gathering import absent
 from gridsieve.records.observations import Thinned
 
 PLAN = scenarios.from_dict(
@@ -34,11 +34,10 @@ def frames(tmp_path_factory):
 
 def without_tables(frames, shell, *thinned):
     """The folder as `run --no-tables` leaves it, by a judge that saw every round."""
-    segments, verdicts = as_live(frames, PLAN), Verdicts(workers=1, islands=[])
-    next(one for one in segments if one.end and one.key.host == 0).observations += thinned
+    segments = as_live(frames, PLAN)
+    next(one for one in segments if one.end and one.key.stream == 0).observations += thinned
     out = save(shell.folder / "run", segments)
-    give_verdict(out, PLAN, {}, verdicts, pytest.fail)
-    api.Run(out, verdicts.on(out)).save()
+    api.Run(out, absent.seal_cut_short(out, 1).verdict).save()
     return out
 
 
@@ -146,4 +145,4 @@ def test_compare_has_the_figures_of_a_live_runs_thinned_rounds(frames, shell):
     shell("gather", "run", "--no-report")
     peak = summary(out)["harm"]["share_max"]
     assert api.open_run(out).verdict.harm.share_max < peak
-    assert api.compare(out, out, workers=1).runs[0].harm.share_max == peak
+    assert gridsieve.compare(out, out, workers=1).runs[0].harm.share_max == peak

@@ -2,7 +2,7 @@
 
 import pytest
 from gather_rigs import everything, host
-from log_rigs import gathered, image, put_store, save
+from log_rigs import RUN, gathered, image, put_store, save
 
 from gridsieve.errors import InputError
 from gridsieve.gathering.gather import gather
@@ -13,14 +13,14 @@ from gridsieve.runfolder import manifest
 
 def marked(rounds):
     """Host 0's log as this release writes it, and the label that it gives the store of isle/a."""
-    segments, run = host(0, rounds, end=None), log.run_id("a run").hex()
+    segments, run = host(0, rounds, end=None), log.run_id(RUN).hex()
     segments[0].start.mark = Mark(run=run, hosts=["h0", "h1"], version="now")
     return segments, store.label(run, "isle/a")
 
 
 FOREIGN = pytest.mark.parametrize(
     "other",
-    [("another", "isle/a"), (log.run_id("a run").hex(), "reef/a"), None],
+    [("another", "isle/a"), (log.run_id(RUN).hex(), "reef/a"), None],
     ids=["another run's", "another node's", "a virtual run's"],
 )
 

@@ -1,17 +1,25 @@
 """Whoever holds a log carries out its orders to thin, and any mix of copies gives one folder."""
 
+import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
-from log_rigs import gathered, life, pair, records, rows
+from log_rigs import RUN, Book, gathered, life, pair, records, rows
 
 from gridsieve import api
-from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.gathering.gather import gather
 from gridsieve.gathering.logs import Logs
 from gridsieve.gathering.thinning import Thinner
+from gridsieve.ledger import entries
+from gridsieve.ledger.folder import FolderStore
+from gridsieve.ledger.log import read_segment
+from gridsieve.ledger.store import LEDGER, Name
 from gridsieve.records import log
+from gridsieve.records.mirror import Mirror
 from gridsieve.records.observations import Thinned
+from gridsieve.records.payload import Payload
+from gridsieve.records.segment import Saved
 
 SCENARIO = pair(rounds=3000, disk_budget_gb=1e-5)
 GONE = range(640, 2100)
@@ -21,21 +29,42 @@ def written(folder, monkeypatch):
     segments = life(SCENARIO, 0, range(3000), step=100)
     segments[-2].observations = [Thinned(GONE.start, GONE.stop, 1)]
     monkeypatch.setattr(log, "_LEAST_FILE_BYTES", 10_000)
-    own = log.Log(folder, 0, 0, sync=False)
+    own = log.Log(folder, 0, sync=False)
     for segment in segments:
-        own.append(log.encode("a run", segment))
+        own.append(log.encode(RUN, segment))
+    Book().see(*segments).end().save(folder)
     thinner = Thinner(SCENARIO)
     for entry in log.index([folder]).values():
         thinner.see(entry)
     return thinner, segments
 
 
-def test_a_backup_serves_its_segments_after_their_files_were_rewritten(tmp_path, monkeypatch):
-    thinner, segments = written(tmp_path, monkeypatch)
-    held = HostLog(tmp_path, 1)
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_the_store_serves_its_segments_once_they_are_thinned(tmp_path, monkeypatch, is_shared):
+    monkeypatch.setattr(log, "_LEAST_FILE_BYTES", 10_000)
+    segments, thinner = life(SCENARIO, 0, range(3000), step=100), Thinner(SCENARIO)
+    segments[-2].observations = [Thinned(GONE.start, GONE.stop, 1, saved_round=2000)]
+    for one in segments:
+        one.saved = [Saved(0, True), Saved(1, True)]
+    shared = FolderStore(tmp_path / "store") if is_shared else None
+    names, store = [Name(RUN, one.key.number) for one in segments], Mirror(tmp_path, shared)
+    first = Name(LEDGER, 0)
+    asyncio.run(store.create(first, entries.encode(first, entries.Start(RUN, {}, [2, 2]))))
+    for name, one in zip(names, segments, strict=True):
+        payload = Payload([log.encode(RUN, one)]).encode()
+        asyncio.run(store.create(name, entries.encode(name, entries.Segment([], payload))))
+    for entry in log.index([tmp_path]).values():
+        thinner.see(entry)
     list(thinner.obey(segments))
-    served = [log.decode(frame) for key in held.keys for frame in held.frames([key])]
-    held.close()
+    asyncio.run(store.pass_on_thinning())
+
+    def read(store):
+        payloads = (asyncio.run(read_segment(store, name)).payload for name in names)
+        return [log.decode(frame) for one in payloads for frame in Payload.decode(one).frames]
+
+    served = read(store)
+    assert served == read(shared or Mirror(tmp_path, None))
+    assert [one.rounds for one in served if len(one.saved) == 1] == [*range(700, 2000, 100)]
     assert [one.key for one in served] == [one.key for one in segments]
     for before, after in zip(segments[7:21], served[7:21], strict=True):
         assert after.rows == [one for one in before.rows if one.island == 0]
@@ -62,8 +91,9 @@ def test_the_folder_is_the_same_however_far_the_thinning_got(tmp_path, monkeypat
 
 def test_a_log_that_has_passed_its_budget_says_so_once(tmp_path, monkeypatch):
     thinner, _ = written(tmp_path, monkeypatch)
-    assert thinner.warning([1], 4, 3000) == []
-    (note,) = thinner.warning([0], 4, 3000) + thinner.warning([0], 4, 3200)
+    passes = dict.fromkeys((0, 1), SimpleNamespace(reach=3000))
+    assert thinner.warning([(1, 0)], passes) == []
+    (note,) = thinner.warning([(0, 0)], passes) + thinner.warning([(0, 0)], passes)
     assert note.text.startswith("round 3000: the records have passed their budget")
 
 
@@ -96,9 +126,9 @@ def test_a_log_is_gathered_though_it_is_thinned_meanwhile(tmp_path, monkeypatch)
 
 def test_a_judge_misses_no_segment_of_a_file_that_closed_while_it_worked(tmp_path, monkeypatch):
     segments = life(SCENARIO, 0, range(3000), step=100)
-    frames = [log.encode("a run", one) for one in segments]
+    frames = [log.encode(RUN, one) for one in segments]
     monkeypatch.setattr(log, "_LEAST_FILE_BYTES", sum(map(len, frames[:26])))
-    own, logs, thinner = log.Log(tmp_path, 0, 0, sync=False), Logs(tmp_path), Thinner(SCENARIO)
+    own, logs, thinner = log.Log(tmp_path, 0, sync=False), Logs(tmp_path), Thinner(SCENARIO)
     own.append(*frames[:24])
     logs.update()
     for entry in logs.unseen:

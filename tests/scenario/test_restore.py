@@ -62,7 +62,8 @@ def test_the_pages_and_labels_end_the_event_where_it_was_restored(tmp_path):
 @pytest.mark.parametrize(
     "before, order",
     [
-        ({"do": "cut", "nodes": ["i/1"]}, {"nodes": ["i/1"]}),
+        ({"do": "cut", "nodes": ["i/1"], "until": 90}, {"nodes": ["i/1"]}),
+        ({"do": "crash", "nodes": ["i/1"]}, {"nodes": ["i/1"]}),
         ({"do": "trip", "nodes": ["i/1"], "until": 90}, {"nodes": ["i/1"]}),
         ({"do": "trip", "nodes": ["i/1"]}, {"lines": TIE}),
     ],
@@ -114,3 +115,16 @@ def test_a_line_that_is_out_of_service_is_no_breaker(tmp_path):
     with pytest.raises(InputError, match="no line joins"):
         order = {"at": 9, "do": "restore", "lines": SPARE}
         Site(tmp_path).build({"lines.csv": RING.replace("closed", "in_service")}, events=[order])
+
+
+@pytest.mark.parametrize("named", [["i/0", "i/1"], ["i/0"]])
+def test_it_ends_the_cut_on_the_links_of_the_nodes_that_it_names(tmp_path, named):
+    cut = {"at": 30, "do": "cut", "nodes": ["i/0", "i/1"]}
+    tables = {"rounds": 500, "island": [{"name": "i", "controllers": 5, "degree": 4}]}
+    events = [cut, {"at": 100, "do": "restore", "nodes": named}, cut | {"at": 450}]
+    done = gridsieve.run(gridsieve.build(tables | {"event": events}), tmp_path, engine="virtual")
+    heard = done.frame("rounds").pivot(index="round", columns="node", values="heard")
+    assert heard.loc[[90, 120, 490], "i/0"].tolist() == [1, 4, 1]
+    assert heard.loc[120, "i/1"] == (4 if "i/1" in named else 1)
+    assert done.verdict.promises["agreement"] == done.verdict.status == "held"
+    assert Archive(done.folder).island("i").hits["i/0"][0].until == 100

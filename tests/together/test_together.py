@@ -3,13 +3,14 @@
 import pytest
 import together
 
-SEEDS = [13, 26]
+SEEDS = [1, 3, 13, 26]
 
 
 def test_the_seeds_bring_these_features_together():
     drawn = set().union(*(together.draw(seed).features for seed in SEEDS))
     wanted = {"hosts", "spread", "strict time", "budget", "injected", "policy", "program", "split"}
-    assert wanted <= drawn
+    wanted |= {"relay_count", "cut-out", "restored cut"}
+    assert wanted | {"store", "takeover", "rejoin", "resume", "restore"} <= drawn
 
 
 @pytest.mark.serial

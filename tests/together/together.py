@@ -11,6 +11,7 @@ import shutil
 import signal
 import sys
 import time
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -22,15 +23,18 @@ import numpy as np
 import psutil
 from live_rigs import NAMES, Command, wait_for
 from machine_share import free_port
+from processes import alive
 
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
+from gridsieve.scenario.protection import relays
 from gridsieve.scenario.schedule import Schedule
-from gridsieve.tools.fuzz import cases
+from gridsieve.tools.fuzz import cases, hardware
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MOST_CONTROLLERS, ROUNDS = 10, 520
+SILENCE_S = 5  # after which a host's islands are taken over
 POLICY = """
 from gridsieve.control.screened import Screened
 
@@ -66,6 +70,7 @@ class Draw:
     options: list = field(default_factory=list)
     hosts: int = 1
     acts: list[tuple[int, object]] = field(default_factory=list)  # a round; an event or a mishap
+    confirmed: list = field(default_factory=list)  # the events that `inject` has
 
 
 def draw(seed: int) -> Draw:
@@ -73,11 +78,15 @@ def draw(seed: int) -> Draw:
     drawn = (cases.generate_wide(1000 * seed + n, channels=True) for n in count())
     case = next(one for one in drawn if one.islands[0].size <= MOST_CONTROLLERS)
     case = api.resolve(case, rounds=ROUNDS)
+    if Random(f"together/{seed}/protection").random() < 0.4:
+        case = hardware.add_protection(case)
     found = Draw(scenarios.to_dict(case))
     tables, (island,) = found.tables, case.islands
     tables["island"].insert(0, {"name": "side", "controllers": 4, "degree": [3, 3]})
     found.features |= {event.do for event in case.events}
-    found.features |= {name for name in ("dynamics", "equipped_buses") if getattr(island, name)}
+    found.features |= {
+        name for name in ("dynamics", "equipped_buses", "relay_count") if getattr(island, name)
+    }
 
     def has(feature: str, chance: float) -> Random | None:
         random = Random(f"together/{seed}/{feature}")
@@ -102,6 +111,15 @@ def draw(seed: int) -> Draw:
     if random := has("split", 0.5):
         lines = [["side/0", "side/1"], ["side/2", "side/3"]]
         found.acts.append((random.randrange(30, 300), {"do": "line", "lines": lines, "for": 120}))
+    if random := has("restore", 0.3):
+        round, node = random.randrange(30, 200), {"nodes": ["side/3"]}
+        found.acts += [(round, {"do": "trip"} | node), (round + 60, {"do": "restore"} | node)]
+    if random := has("restored cut", 0.3):
+        at = random.randrange(30, 250)
+        found.acts.append((at, {"do": "cut", "nodes": ["side/2"]}))
+        found.acts.append((at + 80, {"do": "restore", "nodes": ["side/2"]}))
+    if has("cut-out", 0.5):
+        tables["island"][0]["trip_isolated_after_ms"] = 30
     if random := has("stall", 0.3):
         found.acts.append((random.randrange(30, 400), "stall"))
     if has("hosts", 0.4):
@@ -110,6 +128,15 @@ def draw(seed: int) -> Draw:
             found.options.append("--spread")
         if random := has("rejoin", 0.4):
             found.acts.append((random.randrange(60, 150), "rejoin"))
+        if has("store", 0.4):
+            found.options += ["--store", "store"]
+        if random := has("takeover", 0.6):
+            found.hosts = 2 if "store" in found.features else 3
+            found.acts.append((random.randrange(160, 400), random.choice(["loss", "notice"])))
+    elif random := has("resume", 0.4):
+        found.options.append("--resume")
+        for _ in range(random.choice([1, 2])):
+            found.acts.append((random.randrange(40, 400), random.choice(["kill", "requeue"])))
     found.acts.sort(key=lambda act: act[0])
     return found
 
@@ -119,40 +146,68 @@ def run(drawn: Draw, folder: Path) -> Path:
     (folder / "gentle.py").write_text(POLICY)
     (folder / "law.py").write_text(PROGRAM)
     api.save(api.build(drawn.tables, folder), folder / "scenario.toml")
-    shared = ["--hosts", ",".join(NAMES[: drawn.hosts]), "--port", free_port(), "--wait", 20]
+    shared = ["--hosts", ",".join(NAMES[: drawn.hosts]), "--port", free_port()]
     commands = []
 
     def start(host: int) -> Command:
-        own = [*shared, "--host-index", host] if drawn.hosts > 1 else []
+        own = [*shared, "--wait", SILENCE_S, "--host-index", host] if drawn.hosts > 1 else []
         commands.append(Command(folder, f"host{host}", *drawn.options, *own))
         return commands[-1]
 
     try:
-        first, *others = map(start, range(drawn.hosts))
-        first.says("started")
-        started = wait_for(lambda: (info := first.manifest)["started_unix"] and info)
-        period_s = drawn.tables["round_ms"] / 1000 * started["slowdown"]
+        hosts = [*map(start, range(drawn.hosts))]
+        hosts[0].says("started")
+        period_s = drawn.tables["round_ms"] / 1000 * wait_for(lambda: _slowdown(hosts[0]))
+        reached = 0
         for round, act in drawn.acts:
-            time.sleep(max(0.0, started["started_unix"] + round * period_s - time.time()))
-            if act == "rejoin":
-                others[0].kill(first)
-                start(1)
+            time.sleep((round - reached) * period_s)
+            reached, victim = round, hosts[drawn.hosts > 1]
+            if act in ("rejoin", "kill", "requeue", "loss", "notice"):
+                if not _end(victim, signal.SIGTERM if act in ("requeue", "notice") else 9):
+                    break
+                if act == "loss":
+                    shutil.rmtree(victim.out)
+                elif act != "notice":
+                    hosts[drawn.hosts > 1] = _started(start(int(drawn.hosts > 1)))
             elif act == "stall":
                 with suppress(psutil.NoSuchProcess, ValueError):  # the run may be over
-                    _, victim = min(first.controllers().items())
-                    victim.suspend()
+                    _, stalled = min(hosts[0].controllers().items())
+                    stalled.suspend()
                     time.sleep(40 * period_s)
-                    victim.resume()
+                    stalled.resume()
             else:
                 with suppress(InputError):  # likewise; or there is nobody to reinstate
-                    operator.inject(first.out, act)
-        first.ends(0, 1, 3)
+                    drawn.confirmed.append(operator.inject(hosts[0].out, act))
+        hosts[0].ends(0, 1, 3)
     finally:
         for command in commands:
             if command.process.poll() is None:
                 command.signal_all(signal.SIGKILL)
                 command.process.wait()
-    return first.out
+    return hosts[0].out
+
+
+def _started(command: Command) -> Command:
+    """One that rejoins may find nothing left to run."""
+    wait_for(lambda: "started" in command.text or command.process.poll() is not None)
+    return command
+
+
+def _slowdown(first: Command) -> float:
+    with suppress(OSError):
+        return first.manifest["started_unix"] and first.manifest["slowdown"]
+    return 0.0
+
+
+def _end(command: Command, number: int) -> bool:
+    """False if its rounds are over."""
+    with suppress(psutil.NoSuchProcess):
+        if command.controllers():
+            family = command.family()
+            command.signal_all(number)
+            command.process.wait(30)
+            return wait_for(lambda: not alive(family))
+    return False
 
 
 def check(drawn: Draw, folder: Path) -> None:
@@ -161,8 +216,7 @@ def check(drawn: Draw, folder: Path) -> None:
     assert not live.verdict.errors and not live.verdict.damage, live.verdict.inconclusive
     assert given == json.loads(msgspec.json.encode(live.verdict)), "verify has another verdict"
     _check_replay(drawn, live)
-    if "rejoin" not in drawn.features:  # a host's outage skips the rounds of its grids
-        _check_events(live)
+    _check_events(drawn, live)
     for island in live.scenario.islands:
         _check_energy(live, island)
 
@@ -170,8 +224,9 @@ def check(drawn: Draw, folder: Path) -> None:
 def _check_replay(drawn: Draw, live: api.Run) -> None:
     again = api.replay(live, live.folder.with_name("replay"), trust_code=True, report=False)
     replay = again.verdict.replay
-    assert replay.lost_rounds == [] or "rejoin" in drawn.features
-    if not replay.identical and replay.lost_rounds:  # others heard what no tape has, or it stored
+    assert replay.lost_rounds == [] or drawn.features & {"rejoin", "resume", "spread"}
+    if not replay.identical and replay.lost_rounds and "spread" in drawn.features:
+        # Other hosts heard what no tape has.
         assert replay.first_difference.round >= min(first for _, first, _ in replay.lost_rounds)
         drawn.features.add("differs after lost rounds")
         return
@@ -181,8 +236,16 @@ def _check_replay(drawn: Draw, live: api.Run) -> None:
         assert getattr(again.verdict, name) == getattr(live.verdict, name), name
 
 
-def _check_events(live: api.Run) -> None:
+def _check_events(drawn: Draw, live: api.Run) -> None:
+    for one in drawn.confirmed:
+        listed = live.scenario.events[one.number]
+        assert (listed.at, listed.do, listed.nodes) == (one.event.at, one.event.do, one.event.nodes)
     ran = {row["event"] for row in live.table("events").to_pylist()}
+    if "spread" in drawn.features:  # no signal can reach a controller whose helper is lost
+        lost = {row["node"] for row in live.table("faults").to_pylist() if row["kind"] == "lost"}
+        for number, event in enumerate(live.scenario.events):
+            if event.kind.target == "process" and lost.issuperset(event.nodes):
+                ran.add(number)
     # In strict time, a node that falls behind can sleep through a short event.
     due = {
         number
@@ -211,6 +274,11 @@ def _check_energy(live: api.Run, island) -> None:
     shed = set()
     if island.equipped_buses:
         shed = set(live.frame("equipment", **where).query("shed > 0")["round"])
+    tripped = defaultdict(set)  # lines, by round
+    if island.relay_count:
+        lines = {relay.name: relay.lines for relay in relays(island)}
+        for row in live.frame("protection", **where).dropna().itertuples():
+            tripped[row.round].update(lines[row.part])
     now, sums = Schedule(live.scenario, island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)
@@ -218,8 +286,8 @@ def _check_energy(live: api.Run, island) -> None:
             loads = np.array(now.power_kw) + at * now.current_kw + at**2 * now.resistance_kw
             lost = sum(
                 (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
-                for line, is_open in zip(island.lines, now.openings, strict=True)
-                if not is_open
+                for number, line in enumerate(island.lines)
+                if not (now.openings[number] or number in tripped[round])
             )
             sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
     given, taken, lost, turnover = sums

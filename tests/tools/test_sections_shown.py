@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from page_rigs import of_segment
 from playwright.sync_api import expect
 
 import gridsieve
@@ -15,6 +16,13 @@ from gridsieve.tools.watch.fleet import FleetView
 TIE, FEEDER = [["s/port", "s/stbd"]], [["s/stbd", "s/pump"]]
 SPLIT = {"at": 250, "until": 500, "do": "line", "lines": TIE}
 DARK = {"at": 300, "until": 400, "do": "line", "lines": FEEDER}
+
+
+def watched(scenario, frames):
+    fleet = FleetView(scenario)
+    for frame in frames[:]:
+        fleet.take(of_segment(scenario, log.decode(frame)))
+    return fleet
 
 
 def ship(*events, aft_kw=150, tie=(), rounds=560, **tables):
@@ -83,8 +91,7 @@ def test_a_dead_bus_is_named_and_neither_flattens_a_chart_nor_raises_an_alarm(mo
     scenario.islands[0].buses[2].shed_below = None
     run = gridsieve.run(scenario, engine="virtual", workers=1)
     assert run.frame("buses").voltage.min() < 0.1 and not run.verdict.incidents
-    fleet = FleetView(run.scenario)
-    fleet.take([log.decode(frame) for frame in frames])
+    fleet = watched(run.scenario, frames)
     news, drawn = fleet.news("s", ""), run.figure("grid").spec["datasets"]
     assert {item.kind for item in news["items"]} == {"event"} and not drawn["voltage_outside"]
     for rows in (drawn, news["island"]["rows"]):
@@ -95,8 +102,7 @@ def test_a_dead_bus_is_named_and_neither_flattens_a_chart_nor_raises_an_alarm(mo
 
 def test_the_live_page_tells_the_same(sailed):
     run, frames = sailed
-    fleet = FleetView(run.scenario)
-    fleet.take([log.decode(frame) for frame in frames])
+    fleet = watched(run.scenario, frames)
     told = [(one.round, one.words) for one in fleet.news("s", "")["items"] if "closed" in one.words]
     assert [round for round, _ in told] == [500, 400]
     assert told[0][1] == drawing(run).reclosings[1].words

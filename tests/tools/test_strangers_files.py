@@ -299,7 +299,7 @@ FRAMES = {
 def test_a_log_takes_little_memory_and_time(shell, kind):
     files = {"scenario.toml": dumps(loads(ISLAND)).encode()}
     first = Segment(SegmentKey(0, 0, 0), start=Start(engine="virtual", files=files))
-    path = log.Log(shell.folder / "part", 0, 0, sync=False).path
+    path = log.Log(shell.folder / "part", 0, sync=False).path
     path.write_bytes(log.encode("run", first) + FRAMES[kind]())
     assert re.search("unpacked|more rows than", refusal(shell, "gather", "new", "part"))
 

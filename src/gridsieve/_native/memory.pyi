@@ -29,8 +29,12 @@ def pack_objects() -> None:
 def join_pages() -> None:
     """Move those that it has made to physically adjacent pages, if the kernel can."""
 
-def expect(objects: list[object], /) -> None:
-    """Prefetch the memory of these objects after each sleep. It keeps no reference to them."""
+def add_lines(lines: bytes, objects: list[object], arrays: list[memoryview], /) -> bytes:
+    """A longer list of cache lines: also the heads of these objects, and all of these arrays."""
+
+def fetch(lines: bytes, /) -> None: ...
+def expect(lines: bytes, /) -> None:
+    """Fetch them after each sleep."""
 
 def sleep_until(seconds: memoryview[Any], keep_gil: bool = False, /) -> None:
     """Sleep until this double on the monotonic clock, and replace it with the time of waking."""

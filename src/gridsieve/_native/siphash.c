@@ -142,12 +142,34 @@ static PyObject *dump(PyObject *module, PyObject *view) {
     return open_frame(view, &frame) ? PyBytes_FromStringAndSize(frame.bytes, frame.size) : NULL;
 }
 
+/* Add bytes, after as many zeros as make the frame end on a whole word. */
+static PyObject *extend(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_frame(count == 2 && PyBytes_Check(args[1]) ? args[0] : NULL, &frame)) return NULL;
+    Py_ssize_t size = PyBytes_GET_SIZE(args[1]), zeros = -(frame.size + size) & (sizeof(double) - 1);
+    if (frame.size + zeros + size > frame.room) return no_room();
+    memset(frame.bytes + frame.size, 0, zeros);
+    memcpy(frame.bytes + frame.size + zeros, PyBytes_AS_STRING(args[1]), size);
+    *frame.length += zeros + size;
+    Py_RETURN_NONE;
+}
+
+static PyObject *tail(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_frame(count == 2 ? args[0] : NULL, &frame)) return NULL;
+    size_t size = PyLong_AsSize_t(args[1]);
+    if (size > (size_t)frame.size) return no_room();
+    return PyBytes_FromStringAndSize(frame.bytes + frame.size - size, size);
+}
+
 static PyMethodDef methods[] = {
     {"stamp", (PyCFunction)(void (*)(void))stamp, METH_FASTCALL, NULL},
     {"tag", (PyCFunction)(void (*)(void))tag, METH_FASTCALL, NULL},
     {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
     {"load", (PyCFunction)(void (*)(void))fill, METH_FASTCALL, NULL},
     {"fingerprint", fingerprint, METH_O, NULL},
+    {"extend", (PyCFunction)(void (*)(void))extend, METH_FASTCALL, NULL},
+    {"tail", (PyCFunction)(void (*)(void))tail, METH_FASTCALL, NULL},
     {"dump", dump, METH_O, NULL},
     {"seal", (PyCFunction)(void (*)(void))seal, METH_FASTCALL, NULL},
     {"unseal", (PyCFunction)(void (*)(void))unseal, METH_FASTCALL, NULL},

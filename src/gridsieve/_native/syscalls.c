@@ -1,4 +1,4 @@
-/* The system calls that a worker makes when it is late.
+/* The system calls that a worker makes when it is late, or to time a user's code.
  *
  * Through Python's modules each took 5 to 10 microseconds of cold code, just when cores were short.
  */
@@ -8,6 +8,7 @@
 
 #include <sched.h>
 #include <signal.h>
+#include <stdlib.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -60,12 +61,29 @@ static PyObject *drops(PyObject *module, PyObject *socket) {
     return PyLong_FromUnsignedLong(counts[MEMINFO_DROPS]);
 }
 
+static PyObject *sleeps(PyObject *module, PyObject *unused) {
+    struct rusage usage = {0};
+    getrusage(RUSAGE_THREAD, &usage);
+    return PyLong_FromLong(usage.ru_nvcsw);
+}
+
+static PyObject *waited_s(PyObject *module, PyObject *schedstat) {
+    char text[64] = {0}, *rest;
+    int descriptor = PyLong_AsLong(schedstat);
+    if (descriptor < 0 && PyErr_Occurred()) return NULL;
+    if (pread(descriptor, text, sizeof text - 1, 0) < 0) return PyFloat_FromDouble(0.0);
+    strtoull(text, &rest, 10); /* its time on a core */
+    return PyFloat_FromDouble(strtoull(rest, NULL, 10) / 1e9);
+}
+
 static PyMethodDef functions[] = {
     {"place", (PyCFunction)(void (*)(void))place, METH_FASTCALL, NULL},
     {"set_slice", set_slice, METH_VARARGS, NULL},
     {"yield_core", yield_core, METH_NOARGS, NULL},
     {"take_sigcont", take_sigcont, METH_NOARGS, NULL},
     {"drops", drops, METH_O, NULL},
+    {"sleeps", sleeps, METH_NOARGS, NULL},
+    {"waited_s", waited_s, METH_O, NULL},
     {NULL},
 };
 

@@ -1,4 +1,4 @@
-"""The system calls that a worker makes when it is late. See ``syscalls.c``."""
+"""System calls of a worker that is late, or that times a user's code. See ``syscalls.c``."""
 
 def place(thread: int, cores: bytes, policy: int, /) -> None:
     """Give a thread a mask of cores, and a policy unless that is -1. The kernel may refuse."""
@@ -12,3 +12,9 @@ def take_sigcont() -> bool:
 
 def drops(socket: int, /) -> int:
     """How many datagrams it has had no room for; -1 where the kernel does not say."""
+
+def sleeps() -> int:
+    """How often the calling thread has given up its core to wait for something."""
+
+def waited_s(schedstat: int, /) -> float:
+    """For a core, by a thread's open ``/proc/ID/schedstat``. 0 once the thread has ended."""

@@ -6,9 +6,6 @@ class Port:
     """Sends to a list of addresses, and takes datagrams from anywhere. It owns the socket."""
 
     def __init__(self, descriptor: int, addresses: list[tuple[str, int]], /) -> None: ...
-    def move(self, index: int, host: str, /) -> None:
-        """Give the address with this index another IPv4 host."""
-
     def receive(self) -> list[bytes]:
         """What has arrived."""
 

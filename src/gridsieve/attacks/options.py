@@ -56,6 +56,7 @@ class Strategy(Struct):
 
 class Sizes(Struct):
     sizes: dict[str, tuple[Lie, Lie, Lie, Lie]] = {}  # by island, as a rehearsal has found them
+    rehearsed_until: Count | None = None  # the round from which a detector may object to them
 
 
 class Habits(Struct):

@@ -1,6 +1,6 @@
 """The node's own controller, on false readings. journal/consistent-lies.md has the reasons."""
 
-from math import exp, isnan
+from math import exp, isnan, remainder
 from typing import ClassVar, Final
 
 import msgspec
@@ -10,12 +10,15 @@ from gridsieve.attacks.attack import Attack, Pair
 from gridsieve.attacks.disguise import bounded
 from gridsieve.attacks.options import Habits
 from gridsieve.attacks.readings import Relay, Signer
+from gridsieve.control.controller import Controller
 from gridsieve.control.message import Message
 from gridsieve.control.params import NEVER
 from gridsieve.control.readings.reading import Reading
 from gridsieve.control.sample import Sample
 from gridsieve.control.site import Site
 from gridsieve.control.wire.packet import Packet
+from gridsieve.scenario import sheets
+from gridsieve.scenario.model import Event, Island, Scenario
 
 _PLAIN_SHARE: Final = 0.1  # what the plain lie adds
 _FADED: Final = 0.01  # of a sensor's tolerance: what is left of an error that is over
@@ -26,10 +29,18 @@ class Spoof(Attack):
 
     For that its setpoint is moved against their errors, and the controller reads back the one that
     it gave. A false share then looks just like a load at this bus, which the others have to carry.
+    Sensors that read in steps are off by whole steps.
     """
 
     Options: ClassVar[type | None] = Habits
     stage: ClassVar[int] = 3  # nearest to the converter
+
+    def __init__(
+        self, scenario: Scenario, island: Island, event: Event, controller: Controller
+    ) -> None:
+        sheet = sheets.by_node(scenario, island)[controller.site.index]
+        self.steps: Pair = sheet.voltage_step, sheet.current_step
+        super().__init__(scenario, island, event, controller)
 
     def start(self) -> None:
         self.habits = msgspec.convert(self.options, Habits)
@@ -54,13 +65,14 @@ class Spoof(Attack):
             self._resume(sample)
         command = self.commands.behind(sample)
         errors.follow(command.errors, sample.round)
+        voltage, share = self._in_steps((errors.voltage, errors.share))
         lines = [  # an accomplice's end of a line moves as far as this one
-            current + (0.0 if moves else errors.voltage / line.resistance)
+            current + (0.0 if moves else _rounded(voltage / line.resistance, self.steps[1]))
             for current, (line, moves) in zip(sample.lines, self.lines, strict=True)
         ]
         false = sample.copy(lines)
-        false.voltage += errors.voltage
-        false.share += errors.share
+        false.voltage += voltage
+        false.share += share
         false.reference += self._shift((errors.voltage, errors.aimed_share))
         false.setpoint = command.asked
         return false
@@ -87,10 +99,12 @@ class Spoof(Attack):
     def _wanted(self, true: Sample) -> Pair:
         event, flip = self.event, self.habits.flip
         sign = -1 if flip and (self.round - event.at) // flip % 2 else 1
-        return (
-            sign * bounded(self.waveform.error(self.round, event.voltage, true.voltage)),
-            sign * bounded(self.waveform.error(self.round, event.share, true.share)),
-        )
+        voltage = sign * bounded(self.waveform.error(self.round, event.voltage, true.voltage))
+        share = sign * bounded(self.waveform.error(self.round, event.share, true.share))
+        return self._in_steps((voltage, share))
+
+    def _in_steps(self, errors: Pair) -> Pair:
+        return _rounded(errors[0], self.steps[0]), _rounded(errors[1], self.steps[1])
 
     def _shift(self, errors: Pair) -> float:
         """How far these errors move a sample across the droop line."""
@@ -101,6 +115,10 @@ class Spoof(Attack):
         errors = self._wanted(sample)
         self.commands.add(Command(sample.setpoint, sample.setpoint + self._shift(errors), errors))
         self.errors.rest_at(errors)
+
+
+def _rounded(value: float, step: float) -> float:
+    return value - remainder(value, step) if step else value
 
 
 class _Errors:

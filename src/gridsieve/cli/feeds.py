@@ -14,7 +14,7 @@ import msgspec
 
 from gridsieve.cli import shell, terminal
 from gridsieve.errors import InputError
-from gridsieve.records.observations import Mishap, Observation
+from gridsieve.records.observations import Observation
 from gridsieve.scenario.model import Scenario
 from gridsieve.tools.feeds import lines
 
@@ -70,7 +70,7 @@ class Feeds:
         self._file: BinaryIO | None = None
         self._unwritten = bytearray()
         self._metrics: Metrics | None = None
-        self._told: set[Mishap | tuple[str, str]] = set()
+        self._told: set[tuple[str, str]] = set()
         self._verdict: lines.Line | None = None
 
     def write_to(self, path: Path) -> None:
@@ -114,13 +114,7 @@ class Feeds:
         self._write()
 
     def tell(self, news: list[Observation]) -> None:
-        """A host that rejoins repeats its planned faults."""
-        new = [
-            one
-            for one in news
-            if not (isinstance(one, Mishap) and one.planned) or self._is_first(one)
-        ]
-        self._add(filter(None, map(lines.of_news, new)))
+        self._add(filter(None, map(lines.of_news, news)))
 
     def end(self, verdict: "Verdict") -> None:
         self._add(lines.of_verdict(verdict))
@@ -151,7 +145,7 @@ class Feeds:
             return line != before
         return line["type"] != "broken" or self._is_first((line["promise"], line["island"]))
 
-    def _is_first(self, key: Mishap | tuple[str, str]) -> bool:
+    def _is_first(self, key: tuple[str, str]) -> bool:
         is_new = key not in self._told
         self._told.add(key)
         return is_new

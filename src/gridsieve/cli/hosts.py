@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -13,6 +14,7 @@ from gridsieve.errors import InputError
 if TYPE_CHECKING:
     from gridsieve.engine.cluster.hosts import Hosts
 
+_WAIT_HELP = "How long to wait for a host or plant.  [default: 60 to start, and 30 in a run]"
 # The option, its field in Hosts, its type, its placeholder and its help.
 _OPTIONS: list[tuple[str, str, Any, str | None, str]] = [
     ("--hosts", "names", str, "A,B,C", "The run's machines. The first gets the run folder."),
@@ -24,7 +26,8 @@ _OPTIONS: list[tuple[str, str, Any, str | None, str]] = [
     ("--ssh", "ssh", str, "COMMAND", "How to reach the other machines.  [default: ssh]"),
     ("--remote-python", "remote_python", str, "PATH", "Their Python.  [default: this one's path]"),
     ("--data", "data", shell.PATH, "DIR", "Other hosts' stores and logs.  [default: in --out]"),
-    ("--wait", "wait_s", float, "SECONDS", "How long to wait for a host or plant.  [default: 60]"),
+    ("--store", "store", str, "PLACE", "Keep the run in a shared folder, or s3://BUCKET/PREFIX."),
+    ("--wait", "wait_s", float, "SECONDS", _WAIT_HELP),
 ]
 _OF_A_RUN = {"--spread"}
 
@@ -60,11 +63,20 @@ def for_gather(values: dict[str, Any]) -> list[object]:
     return [word for flag, value in given if value is not None for word in (flag, value)]
 
 
-def parse(values: dict[str, Any], may_wait: bool = False) -> Hosts | None:
-    """A command that ``may_wait`` on one machine takes ``--wait`` without ``--hosts``."""
+def store_of(values: dict[str, Any]) -> str | None:
+    """A folder is made absolute, since other hosts may work elsewhere."""
+    place: str | None = values.get("store")
+    if place == "":
+        raise InputError("--store: give a folder, or s3://BUCKET/PREFIX")
+    return place if place is None or "://" in place else str(Path(place).expanduser().absolute())
+
+
+def parse(values: dict[str, Any]) -> Hosts | None:
+    """None: there is one machine, which still takes ``--wait`` and ``--store``."""
     given = {name: value for name, value in values.items() if value is not None}
     if "names" not in given:
-        if may_wait and "wait_s" in given:
+        given.pop("store", None)
+        if "wait_s" in given:
             from gridsieve.engine.cluster.hosts import check_wait
 
             check_wait(given.pop("wait_s"))
@@ -75,4 +87,5 @@ def parse(values: dict[str, Any], may_wait: bool = False) -> Hosts | None:
     from gridsieve.engine.cluster.hosts import Hosts, expand
 
     given["names"] = expand(given["names"])
+    given["store"] = store_of(values)
     return Hosts(**given)

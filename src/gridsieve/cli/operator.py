@@ -24,8 +24,8 @@ def inject(folder: Path, event: str) -> Answer:
     if made.until is not None:
         words += f", until {made.until}"
     words += injected.caveat()
-    told = {"event": injected.number, "id": str(injected.id), "at": made.at, "nodes": made.named}
-    return Answer(told | {"silent_hosts": injected.silent}, words)
+    told = {"event": injected.number, "id": injected.id, "at": made.at, "nodes": made.named}
+    return Answer(told | {"silent_hosts": injected.silent, "begins": injected.begins}, words)
 
 
 @shell.command

@@ -11,7 +11,7 @@ from rich import progress
 from gridsieve.cli import terminal
 from gridsieve.cli.feeds import Feeds
 from gridsieve.cli.verdict import pace
-from gridsieve.records.observations import Observation
+from gridsieve.records.observations import Marked, Observation
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.grammar import counted
 
@@ -78,6 +78,7 @@ class RunBar(Bar):
         self._engine = engine
         self._turns: dict[str, list[Event]] = defaultdict(list)  # hijacks and reinstatements
         self._named: dict[str, int] = {}  # by isolated node: its reinstatements until then
+        self._reloaded: set[str] = set()  # isolated nodes, also from before a resume
         self._lag = ""
         for event in scenario.events:
             self._learn(event)
@@ -92,13 +93,17 @@ class RunBar(Bar):
             self._feeds.start(controllers)
 
     def advanced(self, round: int) -> None:
-        isolated = f"{counted(len(self._named), 'node')} isolated" if self._named else ""
+        count = len(self._reloaded.union(self._named))
+        isolated = f"{counted(count, 'node')} isolated" if count else ""
         self.remark = "".join(f", {words}" for words in (isolated, self._lag) if words)
         self.count(round, self._rounds)
         if self._feeds:
             self._feeds.advance(round)
 
     def news(self, seen: list[Observation]) -> None:
+        for one in (one for one in seen if isinstance(one, Marked) and one.mark == "hijacked"):
+            if self._hijacks(one.node, one.round)[-1:] != [True]:
+                self._reloaded.add(one.subject)
         if self._feeds:
             self._feeds.tell(seen)
 

@@ -99,6 +99,8 @@ def compare(
 
     Given two run folders, it compares those. It also writes a page with both side by side.
     """
+    from gridsieve.tools.compare import comparison
+
     source: api.Source = first
     if os.path.isdir(first) or second:
         if overrides:
@@ -108,7 +110,7 @@ def compare(
         source = api.load(first, overrides=overrides, notify=terminal.note)
         if out is None:
             raise InputError("--out is missing: the two runs of a scenario need a new folder")
-    result = api.compare(source, second, out=out, workers=workers)
+    result = comparison.compare(source, second, out=out, workers=workers)
     rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.labels]
     table = terminal.table(["", *(run.title for run in result.runs)], rows)
     settled = all(run.status != "inconclusive" for run in result.runs)

@@ -137,15 +137,11 @@ def run(
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     if engine == "virtual":
         scenario = recording.repeated(scenario, source, terminal.note)
-    machines = hosts.parse(host_options, may_wait=True)
+    machines = hosts.parse(host_options)
     with deadline(timeout):  # a pipe waits for its reader
         fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
-    if watch and machines and machines.is_guest:
-        terminal.note("Only host 0 serves the page of --watch.")
-        watch = False
     page = _serve(out, engine, watch_port, host_options) if watch else None
     stop: BaseException | None = None
-    judging = click.get_current_context().with_resource(ExitStack())
     bar = RunBar(scenario, engine, fed)
     early = _Early(out, bar.stop)
     early.feeds = fed
@@ -159,12 +155,12 @@ def run(
                 slowdown=slowdown,
                 hosts=machines,
                 wait_s=host_options["wait_s"],
+                store=hosts.store_of(host_options),
                 workers=workers,
                 progress=bar,
                 source=source,
                 drive_rig=drive_rig,
                 resume=resume,
-                judging=judging,
                 verdicts=verdicts,
             )
     except (KeyboardInterrupt, SimulatorError, OSError) as error:
@@ -173,6 +169,8 @@ def run(
         stop = error
         terminal.complain(shell.diagnose(error)[0])
     if stop is None and machines is not None and machines.is_guest and not verdicts.stood_in:
+        if page is not None and verdicts.conclusion is not None:
+            page.end(verdicts.conclusion.verdict)
         words = f"Host {machines.here} has done its part. Host 0 or its stand-in gives the verdict."
         return Answer({"host_index": machines.here, "exit_code": 0}, words)
     answer = judged(out, workers, report, verdicts.on(out), early.shown)
@@ -211,10 +209,12 @@ def gather(
     """Finish the folder of a run that was cut short, and judge it.
 
     Each PART is a copy of another host's folder, whose records are added. With one, DIR may be new.
-    With --hosts, the records come from the machines of the run.
+    With --hosts or --store, the records come from the run's machines or from its store.
     """
+    from gridsieve.engine.cluster.hosts import Hosts
     from gridsieve.gathering import gather
     from gridsieve.judge import outside
+    from gridsieve.runner import fetching
 
     has_its_own = (folder / outside.FILE_NAME).exists()  # which may have been corrected
     told = [] if has_its_own else [fault for part in parts for fault in outside.stored(part)]
@@ -222,17 +222,19 @@ def gather(
     verdicts = Verdicts(
         workers, tell=early.tell, islands=None if tables and not islands else [*islands]
     )
-    if machines := hosts.parse(host_options):
-        from gridsieve.engine.cluster import commands
-
-        for trouble in commands.collect(folder, machines, verdicts, parts):
-            terminal.note(trouble)
-        parts += (commands.part_of(folder, machines),) if machines.is_guest else ()
+    machines = hosts.parse(host_options)
+    if machines is None and (store := hosts.store_of(host_options)):
+        machines = Hosts(store=store)
+    holding = partial(_holding, folder, parts, waits=machines is not None)
+    if machines is None:
+        fetching.from_parts(folder, parts, terminal.note, holding)
+    else:
+        parts += (*fetching.from_afar(folder, machines, verdicts, terminal.note, holding),)
     with ExitStack() as lock:
         lock.enter_context(_holding(folder, parts, waits=machines is not None))
         try:
-            if not (machines or parts or verdicts.islands is None):
-                _seal(folder, verdicts)
+            if verdicts.islands is not None and not verdicts.sealed:
+                _seal(folder, parts, verdicts)
             info = gather.gather(
                 folder, parts, islands=verdicts.islands, workers=workers, note=terminal.note
             )
@@ -250,13 +252,19 @@ def gather(
     return answer
 
 
-def _seal(folder: Path, verdicts: Verdicts) -> None:
+def _seal(folder: Path, parts: tuple[Path, ...], verdicts: Verdicts) -> None:
     """Give a live run that was cut short its verdict, and no long table."""
-    from gridsieve.engine.live.concluding import give_verdict
+    from gridsieve.gathering import absent
 
     info = saved_info(folder)
-    if info and info.engine == "live" and not info.rounds_run and manifest.can_be_gathered(folder):
-        give_verdict(folder, None, {}, verdicts, terminal.note)
+    is_cut_short = info and info.engine == "live" and not info.rounds_run
+    if is_cut_short and not parts and manifest.can_be_gathered(folder):
+        try:
+            verdicts.conclusion = absent.seal_cut_short(folder, verdicts.workers)
+            verdicts.sealed = True
+        except SimulatorError as error:
+            terminal.note(f"all logs have to be gathered first: {error}")
+            verdicts.islands = None
 
 
 def _failed(answer: Answer, error: str) -> Answer:
@@ -356,7 +364,8 @@ def _with_advice(error: BaseException, folder: Path) -> BaseException:
     if (folder / manifest.FILE_NAME).exists() and not absent.is_behind(folder, parts):
         error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
     elif manifest.can_be_gathered(folder):
-        error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")
+        gather = terminal.command_line("gather", folder)
+        error.add_note(f"To give the run up, and judge what was recorded: {gather}")
         if isinstance(error, OSError):
             elsewhere = terminal.command_line("gather", "NEW_DIR", folder)
             error.add_note(f"Or, to write the tables on another disk: {elsewhere}")

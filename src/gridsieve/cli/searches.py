@@ -41,6 +41,7 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
     "--channels", is_flag=True, help="Also draw false data on any channel, and duty cycles."
 )
 @click.option("--splits", is_flag=True, help="Also draw splits, and lies about breakers.")
+@click.option("--protection", is_flag=True, help="Also draw relays, cut-outs and ramps.")
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option
@@ -52,6 +53,7 @@ def fuzz(
     hardware: bool,
     channels: bool,
     splits: bool,
+    protection: bool,
     out: Path | None,
     policy: str | None,
     workers: int | None,
@@ -59,7 +61,8 @@ def fuzz(
     """Look for a broken promise in seeded random scenarios, or in the given files."""
     from gridsieve.tools import fuzz
 
-    if files and (wide or hardware or channels or splits or (seeds, start) != (None, None)):
+    draws = wide or hardware or channels or splits or protection
+    if files and (draws or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
     if seeds and seeds > sys.maxsize:
         raise InputError(f"--seeds: the limit is {sys.maxsize:,}")
@@ -76,6 +79,7 @@ def fuzz(
             hardware=hardware,
             channels=channels,
             splits=splits,
+            protection=protection,
         )
     return Answer(result, fuzz.describe(result), result.exit_code)
 

@@ -180,9 +180,13 @@ def _lists(verdict: Verdict) -> Iterator[str]:
         for one in reversed(finding.excused)
         if one.excuse in words.EXCUSES and finding.status != "broken"
     }
+    stays_connected = any(
+        liar.isolated_by and liar.rounds_to_disconnection is None for liar in verdict.liars
+    )
     for title, lines in (
         ("Liars:", liars),
         ("Energy:", balances),
+        ("Trips:", list(map(words.trip, verdict.trips))),
         ("Split:", [words.split(one) for island in verdict.islands for one in island.splits]),
         ("Dead, with no source:", [words.dead(*one) for one in verdict.dead_sections()]),
         ("Incidents:", incidents),
@@ -198,7 +202,7 @@ def _lists(verdict: Verdict) -> Iterator[str]:
             yield from ("", title, *(f"  {line}" for line in lines[:LISTED]))
         if len(lines) > LISTED:
             yield f"  and {len(lines) - LISTED} more, which --json lists"
-        if lines is liars and any(liar.isolated_by for liar in verdict.liars):
+        if lines is liars and stays_connected:
             yield f"  {words.ISOLATION}"
 
 

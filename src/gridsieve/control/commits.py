@@ -8,7 +8,7 @@ from typing import final
 
 from mypy_extensions import i64
 
-from gridsieve.control.output import Commit
+from gridsieve.control.output import Commit, commit_of
 from gridsieve.control.params import (
     COMMIT_ROUNDS,
     FIRST_COMMIT_ROUNDS,
@@ -110,7 +110,7 @@ class Commits:
         self._out_records, self._queue = self._queue, []
         self._out_urgent, self._urgent = self._urgent, False
         retired, self._retired = self._retired, []
-        self._out = Commit(setpoint, [record.signed for record in self._out_records], retired)
+        self._out = commit_of(setpoint, [record.signed for record in self._out_records], retired)
         self._out_at = round
         return self._out
 

@@ -6,10 +6,11 @@ whatever was lost before it.
 """
 
 from collections.abc import Callable, Iterator
+from sys import getrefcount
 from typing import Any, Final, final
 
 from librt.vecs import extend, vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.params import NEVER
 
@@ -28,10 +29,10 @@ SHARE: Final = 3
 QUOTE_NUMBERS: Final = 4
 
 _NO_FIELDS: Final[dict[str, int]] = {}
+_references: Final = getrefcount
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Message:
     """Filled anew in each round. A plug-in's own fields are ``message["name"]``."""
 
@@ -98,6 +99,15 @@ class Message:
             and not (self.flags | earlier.flags) & JOINING
         )
 
+    def clear_working(self) -> None:
+        """Zero what a round's steps may leave unset, or read before they set it."""
+        self.est_voltage = self.est_share = self.setpoint_after = 0.0
+        self.lift = self.discount = self.room_down = self.room_up = 0.0
+        self.overdraws = False
+        self.gate = self.gate_stamp = self.quote_count = 0
+        for place in range(i64(len(self.fields))):
+            self.fields[place] = 0.0
+
     def name_fields(self, names: tuple[str, ...]) -> None:
         if len(names) > MOST_FIELDS:
             raise ValueError(f"a message has room for {MOST_FIELDS} fields, not {len(names)}")
@@ -146,6 +156,32 @@ class Message:
             more = vec[float]([0.0] * missing)
             self.quotes = extend(self.quotes, more) if len(self.quotes) else more
         self.quote_count = count
+
+
+@final
+class Spare:
+    """Holds a message that the controller is done with. A user's policy may have kept it."""
+
+    def __init__(self, fields: tuple[str, ...]) -> None:
+        self._fields = fields
+        self.message = Message(0)
+        self._unshared = self._count()
+
+    def take(self, sender: i64) -> Message:
+        """That message, to be filled again, if nothing else refers to it. Otherwise a new one."""
+        if self.message.round == NEVER or self._count() != self._unshared:
+            self.message = blank_message(sender, self._fields)
+        return self.message
+
+    def _count(self) -> int:
+        return _references(self.message)
+
+
+def blank_message(sender: i64, fields: tuple[str, ...]) -> Message:
+    message = Message(sender)
+    if fields:
+        message.name_fields(fields)
+    return message
 
 
 @final

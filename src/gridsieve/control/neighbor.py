@@ -142,7 +142,7 @@ class Neighbor:
         if overdue <= 0 or round - self._came_at - self.skipped <= GRACE_ROUNDS:
             return True
         still_comes = round - self.dated <= self.max_age + GRACE_ROUNDS  # although late
-        paused = self.skipped if self.skipped > TIMELY_ROUNDS else 0
+        paused = self.skipped if self.skipped > TIMELY_ROUNDS else i64(0)
         return still_comes and overdue <= min(self.delay, i64(SPARE_ROUNDS)) + paused
 
     def quotable(self, round: i64) -> bool:

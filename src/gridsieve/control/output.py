@@ -8,6 +8,7 @@ from mypy_extensions import i64
 from gridsieve.control.wire.frame import Frame
 
 STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")
+_new_tuple: Final = tuple.__new__
 
 
 class Commit(NamedTuple):
@@ -24,6 +25,15 @@ class VerdictChange(NamedTuple):
     verdict: str
     reason: str
     synced_round: int  # -1 unless the verdict is "hijacked"
+
+
+def commit_of(setpoint: float, records: list[bytes], retired: list[bytes]) -> Commit:
+    """A named tuple's own constructor needs the interpreter, which is cold in a live controller."""
+    return _new_tuple(Commit, (setpoint, records, retired))
+
+
+def change_of(round: int, subject: int, verdict: str, reason: str, synced: int) -> VerdictChange:
+    return _new_tuple(VerdictChange, (round, subject, verdict, reason, synced))
 
 
 @final

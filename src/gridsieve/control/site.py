@@ -235,6 +235,10 @@ class Grid:
             ceil(BLOCK_ROUNDS * len(ratings) / 2 / SMALL_ISLAND), BLOCK_ROUNDS
         )
 
+    def are_linked(self, node: i64, other: i64) -> bool:
+        rows, start = self.link_rows, node * self.link_row_bytes
+        return any(rows[start + 1 + at] == other for at in range(i64(rows[start])))
+
     def make(self, node: i64) -> Make:
         only = self._only_make
         return self._makes[node] if only is None else only

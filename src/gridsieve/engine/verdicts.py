@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from gridsieve.records.info import Rival, no_rival, saved_info
+from gridsieve.records.info import saved_info
 from gridsieve.runfolder import manifest
 from gridsieve.system.version import build
 
@@ -26,8 +26,6 @@ class Verdicts:
     conclusion: Conclusion | None = None
     sealed: bool = False  # the folder was finished from that conclusion
     stood_in: Path | None = None  # the run folder, if this host has taken the place of host 0
-    rival: Callable[[], Rival] = no_rival  # finds out what another host's verdict may be
-    settled: Callable[[Conclusion], None] = lambda _: None  # is called just before ``tell``
 
     def on(self, folder: Path) -> Verdict | None:
         """The verdict that the hosts gave, if it is the one on the finished folder."""

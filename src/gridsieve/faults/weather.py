@@ -80,6 +80,12 @@ class Direction:
         self.delay = rounds_of(delay_ms, scenario.round_ms)
         self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
 
+    def end_cuts(self) -> None:
+        """Those that have no end of their own."""
+        for key, event in list(self.events.items()):
+            if event.do == "cut" and event.until is None:
+                del self.events[key]
+
     def draw(self, round: i64) -> i64:
         """The fate of a round's first datagram, under the events that are now in force."""
         earliest: i64 = max(0, round - self._spike_rounds)  # a spike from then may still be on
@@ -174,7 +180,7 @@ class Weather:
 
     def apply(self, number: int, event: Event) -> None:
         """Schedule an event, if it is one on this node's links."""
-        if event.do not in ("cut", "link"):
+        if event.do not in ("cut", "link", "restore"):
             return
         self._keys += 1
         for slot, direction in enumerate(self._directions):
@@ -251,7 +257,9 @@ class Weather:
         while self._edges and self._edges[0][0] <= round:
             _, key, slot, event = heappop(self._edges)
             direction = self._directions[slot]
-            if event.active(round):
+            if event.do == "restore":
+                direction.end_cuts()
+            elif event.active(round):
                 direction.events[key] = event
             else:
                 direction.events.pop(key, None)

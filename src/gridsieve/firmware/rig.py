@@ -14,8 +14,10 @@ from gridsieve.records.observations import NoRig, Note, Observation
 from gridsieve.scenario import rigs, sheets
 from gridsieve.scenario.model import Rig, Scenario, WordAddress
 from gridsieve.scenario.rigs import Signal
+from gridsieve.scenario.schedule import Schedule
 
 _RETRY_S = 0.1
+_LOWEST_VOLTAGE = 0.7  # under which no equation is stated for a load
 _LIMITS = ("at_floor", AT_FLOOR), ("at_ceiling", AT_CEILING)
 _SLOW_ROUNDS = TIMELY_ROUNDS / 2  # an answer that takes longer counts as a lost connection
 _LAG_AWAITED = 0.4  # of `lag_ms`, between two moves; the run's own slowdown always leaves that
@@ -52,6 +54,8 @@ class RigModel(Model):
         ]
         self._setpoints = [self._codecs[Signal(bus.name, "setpoint")] for bus in island.converters]
         self._limits = scenario.setpoint_limits
+        self._stated = Schedule(scenario, island)
+        self._stated.advance(0)
         stated, self._timeout_s = sheets.by_node(scenario, island), rig.timeout_s
         self._steps_v = [sheet.voltage_step * island.volts for sheet in stated]
         # By converter: when it was given which setpoint, as far back as it may still show one.
@@ -130,6 +134,18 @@ class RigModel(Model):
             state.line_currents[tap] = values[signal] / amperes
         for index, plain in enumerate(self._island.plain_buses):
             state.bus_voltage[index] = values[Signal(plain.name, "voltage")] / volts
+        if self._island.records_own_loads:
+            self._sense_loads(values)
+
+    def _sense_loads(self, values: dict[Signal, float]) -> None:
+        """What each bus's ammeter reads beyond its stated loads counts as a constant current."""
+        buses, volts, stated = self._island.bus_order, self._island.volts, self._stated
+        for at, bus in enumerate(buses):
+            if (amperes := values.get(Signal(bus.name, "load"))) is not None:
+                voltage = max(values[Signal(bus.name, "voltage")] / volts, _LOWEST_VOLTAGE)
+                kw = stated.power_kw[at] / voltage + stated.resistance_kw[at] * voltage
+                kw += stated.current_kw[at]
+                self.state.own_loads[len(buses) + at] = amperes * volts / 1000 - kw
 
     def _followed(self, index: int, words: Words) -> float:
         """NaN if it was not given. A controller steers once it sees its own, digit for digit."""

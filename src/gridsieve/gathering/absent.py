@@ -1,39 +1,49 @@
 """A run folder without some islands' long tables, which stay in their hosts' logs.
 
-It has all else, and keeps the verdict that the hosts gave. Any island's tables can be added later.
-They are made by the very outlines that the verdict rests on, so they fit the folder's other files.
+It has all else, and keeps the verdict that the hosts gave. An island's tables can be added later,
+from the ledger and that island's own segments.
 """
 
 import shutil
 import zlib
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from gridsieve import scenario as scenarios
 from gridsieve.errors import SimulatorError
-from gridsieve.gathering import copies, shared
+from gridsieve.gathering import conclusion, copies, history, shared, sources
 from gridsieve.gathering import draft as drafts
-from gridsieve.gathering.conclusion import Closings, Conclusion, Judge, ask_each
-from gridsieve.gathering.course import Course
-from gridsieve.gathering.follower import Closing
-from gridsieve.gathering.island import IslandRecords, IslandResult, record
-from gridsieve.gathering.outlines import lacking
+from gridsieve.gathering.conclusion import Conclusion, Outcome, Segments
+from gridsieve.gathering.course import Course, thinned_rows
+from gridsieve.gathering.follower import Follower
+from gridsieve.gathering.island import IslandResult, record
+from gridsieve.gathering.outlines import Outlines
+from gridsieve.gathering.sources import Sources
 from gridsieve.judge.verdict import Verdict
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged
+from gridsieve.legacy.hostlogs import run as old_runs
+from gridsieve.legacy.hostlogs.segment import with_rounds
 from gridsieve.records import log
 from gridsieve.records.faults import THINNED
 from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.mirror import read_ledger
+from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER
-from gridsieve.records.segment import AFTER_THE_END, KeySpan, Start, to_spans
+from gridsieve.records.segment import KeySpan, joined, lacking
 from gridsieve.runfolder import manifest, names, series
+from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
 from gridsieve.system.unpacking import inflate
 
 _FILE = Path(FOLDER, names.GIVEN)
 _UNJUDGED = (
-    "{folder}: its verdict is out of date, as the log of {hosts} now has more rounds. A new one "
+    "{folder}: its verdict is out of date, as the logs now have more rounds. A new one "
     "needs all logs that the old one had. Add those, or gather what is here into a new folder"
 )
 _LACKING = (
@@ -42,56 +52,128 @@ _LACKING = (
 )
 
 
+Wanted = dict[int, list[KeySpan]]  # by island, the segments that its outcome rests on
+Tables = Callable[[Wanted, Path], None]  # puts those islands' long tables and tapes into a folder
+
+
 class _Given(msgspec.Struct):
     verdict: Verdict
-    closing: Closing
     files: dict[str, bytes]  # of the scenario, as it was before round 0
+    segments: list[list[KeySpan]] = []  # by island
+    closing: msgspec.Raw = msgspec.Raw(b"\xc0")  # what older releases have in their place
 
 
-def seal(concluded: Conclusion, *, sync: bool = True) -> RunInfo:
-    """Finish the folder with every island absent. The judges send the stores and the short rows."""
-    course, found, folder = concluded.course, concluded.sources, concluded.sources.folders[0]
-    info = replace(concluded.info, complete=False, segments=found.outlines.spans)
-    info.absent = [island.name for island in course.scenario.islands]
-    drafts.resume(folder, found.disk(folder).replaced, sync=sync)
+def seal(
+    folder: Path,
+    planned: Scenario,
+    ledger: Ledger,
+    segments: Segments,
+    parts: Sequence[Path] = (),
+    tables: Tables | None = None,
+) -> RunInfo:
+    """Finish the folder of a run that has its verdict. Without ``tables``, all islands are absent.
+
+    A host that was alone has left the stores and the short rows in its log, here or in a part.
+    """
+    assert ledger.verdict is not None
+    concluded = Conclusion.decode(ledger.verdict.payload)
+    outcomes = conclusion.logged_outcomes(ledger, segments)
+    outcomes |= {number: Outcome.decode(data) for number, data in concluded.outcomes.items()}
+    if bare := [number for number, one in outcomes.items() if one.records is None]:
+        found, entries = sources.find(folder, parts)
+        course = Course(found.history(planned))
+        if any(lacking(outcomes[at].run.segments, found.outlines.spans) for at in bare):
+            raise SimulatorError(f"{folder}: the logs here lack a part of the run")
+        for number, records in record(course, bare, entries, [], None)[1].items():
+            outcomes[number].records = records
+    files = _logged_files(ledger, segments) or {
+        "scenario.toml": scenarios.dumps(planned).encode(),
+        **dict(scenarios.attachments(planned)),
+    }
+    return _seal(folder, planned, files, ledger, concluded, outcomes, tables)
+
+
+def _logged_files(ledger: Ledger, segments: Segments) -> dict[str, bytes]:
+    """The scenario and the user's code, as the first island's owner began with them."""
+    for span in ledger.islands[0].spans:
+        for number in span.segments:
+            with suppress(Damaged):
+                for frame in Payload.decode(segments(span.writer, number).payload).frames:
+                    if (start := log.outline(frame).start) and start.files:
+                        return start.files
+    return {}
+
+
+def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
+    """The same, for a run on one machine that has come to no verdict."""
+    found = sources.find(folder, [])[0]
+    if not found.outlines.files or found.folders != [folder]:
+        raise SimulatorError("its own log does not have all of the run")
+    planned = shared.planned(found.outlines.files)
+    judge, numbers = Follower(folder, planned, workers), [*range(len(planned.islands))]
+    disks = found.disks(found.history(planned).scenario.events)
+    outcomes = judge.close(numbers, disks, with_records=True)
+    concluded = conclusion.of_outcomes(planned, found.ledger, outcomes)
+    _seal(folder, planned, found.outlines.files, found.ledger, concluded, outcomes)
+    return concluded
+
+
+def _seal(
+    folder: Path,
+    planned: Scenario,
+    files: dict[str, bytes],
+    ledger: Ledger,
+    concluded: Conclusion,
+    outcomes: Mapping[int, Outcome],
+    tables: Tables | None = None,
+) -> RunInfo:
+    own = [outcomes[number] for number in range(len(planned.islands))]
+    spans, info = [one.run.segments for one in own], replace(concluded.info)
+    if tables is None:
+        info.complete, info.segments = False, joined(span for one in spans for span in one)
+        info.absent = [island.name for island in planned.islands]
+    scenario = conclusion.as_run(planned, ledger, info)
+    records = {one.result.number: one.records for one in own if one.records}
+    results = list(map(_as_thinned, scenarios.split(planned), own))
+    drafts.resume(folder, {}, sync=True)
     with drafts.begun(folder) as draft:
-
-        def fetch(judge: Judge) -> dict[int, IslandRecords]:
-            records = judge.records(concluded.closings[judge])
-            for own in records.values():
-                try:
-                    copies.write(draft, own.stores)
-                except OSError as error:  # which would pass for the loss of that judge
-                    raise SimulatorError(f"{folder}: {error.strerror}") from error
-                own.stores.clear()
-            return records
-
-        answers = ask_each(list(concluded.closings), fetch).values()
-        records = {number: own for answer in answers for number, own in answer.items()}
-        if len(records) < len(course.parts):
-            raise SimulatorError("a host has stopped answering")
-        shared.write_scenario(draft, concluded.files)
-        results = [_as_thinned(course, result) for result in concluded.results]
-        shared.write(draft, course, info, results, dict(sorted(records.items())))
-        series.write_empty(draft, course.scenario.islands)
-        closing = Closings(found, course).of([*range(len(course.parts))])
-        given = _Given(concluded.verdict, replace(closing, disks=[]), concluded.files)
-        folders.make(folder / FOLDER, sync=sync)
-        folders.replace(folder / _FILE, zlib.compress(msgspec.msgpack.encode(given)), sync=sync)
-        manifest.write(draft, sync=sync)
-        drafts.move_in(draft, sync=sync)
+        if tables is not None:
+            tables(dict(enumerate(spans)), draft)
+        else:
+            series.write_empty(draft, scenario.islands)
+            given = _Given(concluded.verdict, files, spans)
+            folders.make(folder / FOLDER)
+            folders.replace(folder / _FILE, zlib.compress(msgspec.msgpack.encode(given)))
+        for one in records.values():
+            copies.write(draft, one.stores)
+        shared.write_scenario(draft, files)
+        shared.write(draft, planned, scenario, info, results, records)
+        manifest.write(draft, sync=True)
+        drafts.move_in(draft, sync=True)
     return info
 
 
-def _as_thinned(course: Course, result: IslandResult) -> IslandResult:
+def _as_thinned(part: Scenario, outcome: Outcome) -> IslandResult:
     """Its judge saw rounds that its tables will lack."""
+    result = outcome.result
     faults = [fault for fault in result.measured.faults if fault.kind != THINNED]
-    faults += course.thinned_rows(result.number, course.thinned(result.number))
+    faults += thinned_rows(part, outcome.run.thinned)
     return replace(result, measured=result.measured._replace(faults=faults))
 
 
+def make_tables(
+    folder: Path, planned: Scenario, wanted: Wanted, out: Path, workers: int | None
+) -> None:
+    """From the logs and the ledger in one host's folder. Stores come with them."""
+    entries = log.index([folder])
+    found = history.read(Outlines.of_all(entries), read_ledger(folder), planned)
+    if any(lacking(spans, found.tracks[number].segments) for number, spans in wanted.items()):
+        raise FileNotFoundError(f"{folder}: the logs here lack a part of the run")
+    record(Course(found), list(wanted), entries, [], workers, out)
+
+
 def fill(
-    folder: Path,
+    found: Sources,
     info: RunInfo,
     entries: log.Index,
     islands: Collection[str] | None,
@@ -101,16 +183,21 @@ def fill(
     note: Callable[[str], object],
 ) -> RunInfo:
     """Add the long tables of these islands, or of any, if all their segments are here."""
-    given, held = _read(folder), to_spans(entries)
-    course = given.closing.course(shared.planned(given.files))
-    wanted = _wanted(folder, info, info.absent if islands is None else islands)
-    numbers = {one.name: at for at, one in enumerate(course.scenario.islands) if one.name in wanted}
-    if late := _names(info, unjudged(info, held)):
-        raise SimulatorError(_UNJUDGED.format(folder=folder, hosts=late))
-    gaps = {name: lacking(course.segments(number), held) for name, number in numbers.items()}
-    if short := _names(info, [span for own in gaps.values() for span in own]):
-        note(_LACKING.format(folder=folder, hosts=short))
-    numbers = {name: number for name, number in numbers.items() if not gaps[name]}
+    folder, held = found.folders[0], entries.spans()
+    given = _read(folder)
+    planned = shared.planned(given.files)
+    course = Course(
+        found.history(planned) if given.segments else old_runs.as_sealed(given.closing, planned)
+    )
+    needed = given.segments or [track.segments for track in course.tracks]
+    course.info.rounds_run = info.rounds_run  # by which the tables are cut into files
+    wanted = _wanted(folder, planned, info.absent if islands is None else islands) & {*info.absent}
+    numbers = {one.name: at for at, one in enumerate(planned.islands) if one.name in wanted}
+    if unjudged(info, held):
+        raise SimulatorError(_UNJUDGED.format(folder=folder))
+    if short := [name for name, number in numbers.items() if lacking(needed[number], held)]:
+        note(_LACKING.format(folder=folder, hosts=", ".join(keepers(info, short))))
+    numbers = {name: number for name, number in numbers.items() if name not in short}
     if not numbers:
         return info
     info = replace(info, absent=[name for name in info.absent if name not in numbers])
@@ -126,8 +213,13 @@ def fill(
 
 
 def unjudged(info: RunInfo, held: list[KeySpan]) -> list[KeySpan]:
-    """Those of these segments that hold rounds, and that an incomplete folder was not made of."""
-    return [span for span in lacking(held, info.segments) if span[1] < AFTER_THE_END]
+    """Those of these segments that an incomplete folder was not made of, and that could count.
+
+    Once all islands have ended, the ledger names all that count.
+    """
+    if info.has_epochs and not any(0 in cell.epochs[-1].lost for cell in info.cells):
+        return []
+    return with_rounds(lacking(held, info.segments))
 
 
 def is_behind(folder: Path, parts: Iterable[Path]) -> bool:
@@ -138,46 +230,23 @@ def is_behind(folder: Path, parts: Iterable[Path]) -> bool:
     return any(own.run.hex() == info.run and unjudged(info, own.spans()) for own in logs)
 
 
-def _names(info: RunInfo, spans: list[KeySpan]) -> str:
-    own = {span[0] for span in spans}
-    return ", ".join(host.name for index, host in enumerate(info.hosts) if index in own)
-
-
 def verdict(folder: Path) -> Verdict:
     """The one that the hosts gave."""
     return _read(folder).verdict
 
 
-def segments(folder: Path, info: RunInfo, islands: Collection[str]) -> list[KeySpan]:
-    """Those that these islands' tables are made of, if they are absent."""
-    own = _hosts(info, _wanted(folder, info, islands))
-    return [span for span in info.segments if span[0] in own]
+def keepers(info: RunInfo, islands: Collection[str] | None = None) -> list[str]:
+    """The hosts that have logged these islands, or the absent ones."""
+    wanted = set(info.absent if islands is None else islands)
+    if info.has_epochs:
+        cells = (cell for cell in info.cells if wanted.intersection(cell.islands))
+        return list(dict.fromkeys(one.hosts[0] for cell in cells for one in cell.epochs))
+    return old_runs.keepers(info, wanted)
 
 
-def has_failed_host(info: RunInfo) -> bool:
-    restarted = any(first for _, first, _, _ in info.segments)
-    return restarted or not all(host.final for host in info.hosts)
-
-
-def keepers(info: RunInfo) -> list[str]:
-    """The hosts whose logs are needed. After a failure, any may have the only copy of a part."""
-    if has_failed_host(info):
-        return [host.name for host in info.hosts]
-    return [info.hosts[index].name for index in _hosts(info, info.absent)]
-
-
-def _hosts(info: RunInfo, islands: Collection[str]) -> list[int]:
-    """Those that have logged any of these islands."""
-    return [
-        index
-        for index, host in enumerate(Start.as_announced(info).hosts)
-        if not host.touched().isdisjoint(islands)
-    ]
-
-
-def _wanted(folder: Path, info: RunInfo, islands: Collection[str]) -> set[str]:
-    known = [name for host in info.hosts for name in host.islands]
-    return {Place(str(folder)).choose("island", name, known) for name in islands} & {*info.absent}
+def _wanted(folder: Path, scenario: Scenario, islands: Collection[str]) -> set[str]:
+    known = [island.name for island in scenario.islands]
+    return {Place(str(folder)).choose("island", name, known) for name in islands}
 
 
 def _read(folder: Path) -> _Given:

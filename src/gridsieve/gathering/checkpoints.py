@@ -10,21 +10,20 @@ from collections.abc import Iterator
 from msgspec import Struct, msgpack
 
 from gridsieve.judge.case import Case
-from gridsieve.records.segment import KeySpan, SegmentKey
+from gridsieve.records.segment import KeySpan, SegmentKey, StreamId
 from gridsieve.runfolder.assembly import Bookmark
 from gridsieve.runfolder.series import Span
 from gridsieve.system.unpacking import inflate
 from gridsieve.system.version import build
 
-Life = tuple[int, int]  # a host, and the first round of one of its starts
-Reading = tuple[list[int], list[int]]  # what its hijacks were called, and where each life was cut
+Reading = tuple[list[int], list[int]]  # what its hijacks were called, and where streams were cut
 
 
 class Checkpoint(Struct, array_like=True):
     taken: int  # rounds
     fed: list[KeySpan]
     again: set[SegmentKey]  # those of them whose rows or stores are still needed
-    reach: list[tuple[Life, int]]
+    reach: list[tuple[StreamId, int]]
     reading: Reading
     watermark: int
     facts: bytes  # the digest of those before it
@@ -38,8 +37,7 @@ class Checkpoint(Struct, array_like=True):
         return build().encode() + zlib.compress(msgpack.encode(self))
 
     def has(self, key: SegmentKey) -> bool:
-        life = key.host, key.incarnation
-        return any(one[:2] == life and 0 <= key.number - one[2] < one[3] for one in self.fed)
+        return any(one[:2] == key.id and 0 <= key.number - one[2] < one[3] for one in self.fed)
 
 
 def decoded(data: bytes) -> Iterator[Checkpoint]:

@@ -1,7 +1,7 @@
 """Which copy of a controller's store goes into the run folder.
 
-One that its host logged at the end of its last start is final. Of others the later stands, if it
-is not damaged, and was not written by a start that another had replaced by then.
+One that was logged at its island's end is final. Of others the later stands, if it is not damaged,
+and was not written in rounds that another host has run again.
 """
 
 import math
@@ -118,7 +118,9 @@ def choose(node: str, logged: list[Copy], disks: Sequence[Disk]) -> bytes | Lost
         digest = next(iter(lost.values()))
         if all(_digest(copy.data) != digest for copy in copies):
             return Lost(name, digest)
-    return max(copies).data if copies else own
+    if not copies or (own is not None and store.trim(own) == store.trim(max(copies).data)):
+        return own  # a log leaves out the blank pages at a store's end
+    return max(copies).data
 
 
 def write(out: Path, stores: Mapping[str, bytes]) -> None:

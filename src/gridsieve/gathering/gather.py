@@ -16,20 +16,14 @@ from gridsieve.gathering import absent, copies, shared, tabling
 from gridsieve.gathering import draft as drafts
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import record, summed_up
-from gridsieve.gathering.outlines import lacking
-from gridsieve.gathering.sources import (
-    Sources,
-    find,
-    lost_restarts,
-    saved_keys,
-)
+from gridsieve.gathering.sources import Sources, find, saved_keys
 from gridsieve.legacy.folders import is_format_1
-from gridsieve.records import log, orders
-from gridsieve.records.info import Rival, RunInfo, no_rival, saved_info
+from gridsieve.records import log
+from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.mirror import adopt_ledger
 from gridsieve.records.raw import FOLDER
-from gridsieve.records.segment import (
-    Start,
-)
+from gridsieve.records.saved import image_of
+from gridsieve.records.segment import Segment, lacking
 from gridsieve.runfolder import manifest, names, published
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
@@ -49,7 +43,6 @@ def gather(
     workers: int | None = None,
     sync: bool = True,
     note: Callable[[str], object] = str,
-    rival: Callable[[], Rival] = no_rival,
 ) -> RunInfo:
     """Finish ``folder`` from its own logs and those of ``parts``, which are only read.
 
@@ -62,25 +55,23 @@ def gather(
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
     if kept.absent and listed and "run.json" not in altered:
-        outdated = lacking(found.outlines.spans, kept.segments) or entries.legacy
+        outdated = lacking(found.outlines.spans, kept.segments) or entries.has_legacy
         if lacking(kept.segments, found.outlines.spans) or not (islands is None or outdated):
             _restore(found, entries, sync)
-            return absent.fill(folder, kept, entries, islands, workers, sync=sync, note=note)
+            return absent.fill(found, kept, entries, islands, workers, sync=sync, note=note)
     if not entries and (listed or kept.rounds_run or is_format_1(folder)):
         _restore(found, entries, sync)
         return kept
-    restarts = any(first for _, first in found.history.incarnations)  # 0.2.0 could overlook one
+    restarts = bool(found.old and found.old.has_restarts)
     if kept.complete and listed and not restarts and not manifest.problems(folder):
         _remove_logs(folder)
         return kept
     if "run.json" in altered:
         before = None
-    history = found.history
-    history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
 
     stores = copies.digests(folder)
     with drafts.begun(folder) as draft:
-        made = _make(draft, found, entries, before, altered, scenario, workers, sync, rival)
+        made = _make(draft, found, entries, before, altered, scenario, workers, sync)
         if made is None:
             _restore(found, entries, sync)
             if not kept.complete or restarts or manifest.problems(folder):
@@ -106,8 +97,14 @@ def gather(
 def _restore(found: Sources, entries: log.Index, sync: bool) -> None:
     """Where the tables stay as they are, the stores that they were sealed with can come back."""
     ends = (entry for entry in entries.values() if entry.outline().end)
-    logged = (data for entry in ends for _, _, data in log.decode(entry.frame()).stores)
+    segments = (log.decode(entry.frame()) for entry in ends)
+    logged = (image for segment in segments for image in _stores(segment))
     copies.restore(found.disk(found.folders[0]), found.folders, logged, sync=sync)
+
+
+def _stores(segment: Segment) -> list[bytes]:
+    whole = (pages for saved in segment.saved if saved.is_whole for pages in saved.pages.values())
+    return [*map(image_of, whole), *(image for _, _, image in segment.stores)]
 
 
 def _remove_logs(folder: Path) -> None:
@@ -125,30 +122,28 @@ def _make(
     scenario: Scenario | None,
     workers: int | None,
     sync: bool,
-    rival: Callable[[], Rival],
 ) -> tuple[RunInfo, dict[str, str], dict[str, str]] | None:
     """Write the records, unless the folder's own are known to rest on more.
 
     With the run's figures go the digests of the sealed stores that are lost, and those of the
     files that are published already.
     """
-    folder, history = draft.parent, found.history
+    folder = draft.parent
     if before is not None and lacking(before.segments, found.outlines.spans):
         return None
-    files = history.files or _scenario_files(found.folders)
+    files = found.outlines.files or _scenario_files(found.folders)
     if not files:
         return None
     shared.write_scenario(draft, files)
     scenario = scenario or _read_scenario(draft)
+    history = found.history(scenario, before)
     if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
-    course = Course(scenario, history, lost_restarts(found))
-    course.contest(rival)
-    whole = course.info.complete or history.is_whole_but_for_restarts
-    if before is not None and before.complete and not whole:
+    if before is not None and before.complete and not history.is_whole:
         return None
+    course = Course(history)
     course.published = published.resume(
-        draft, found.folders, history.run, partial(_tabled, entries)
+        draft, found.folders, course.info.run, partial(_tabled, entries)
     )
     if sync and course.info.complete and not (folder / names.MANIFEST).exists():
         tabling.move_rows(folder, course, entries, workers)
@@ -156,7 +151,7 @@ def _make(
     results, records = record(course, range(len(course.parts)), entries, disks, workers, draft)
     lost = {name: digest for one in results for name, digest in one.lost_stores.items()}
     info = summed_up(course.info, results)
-    shared.write(draft, course, info, results, records)
+    shared.write(draft, scenario, course.scenario, info, results, records)
     if drafts.holds_less(draft, {*altered, *course.published.digests}, course):
         return None
     return info, lost, course.published.digests
@@ -185,16 +180,16 @@ def _read_scenario(draft: Path) -> Scenario:
 
 
 def _adopt(folder: Path, found: Sources, entries: log.Index, sync: bool) -> None:
-    """Keep other folders' segments and events here too, so that a later gathering has them."""
+    """Keep other folders' segments and ledger here too, so that a later gathering has them."""
     folders.make(folder / FOLDER, sync=sync)
-    own = {copy.injected.id for copy in orders.read(folder, found.mark.run)}
-    if new := [one for one in found.history.unlogged if one.id not in own]:
-        orders.append(folder, found.mark.run, (orders.Copy(one) for one in new), sync=sync)
+    if found.old:
+        found.old.adopt(folder, sync=sync)
+    fullest = max(found.ledgers, key=lambda place: len(found.ledgers[place]))
+    if fullest != folder:
+        adopt_ledger(folder, fullest, sync=sync)
     foreign = [entry for entry in entries.values() if entry.path.parent != folder / FOLDER]
     if foreign:
-        copy = log.Log(
-            folder, foreign[0].head.key.host, foreign[0].head.key.incarnation, sync=False
-        )
+        copy = log.Log(folder, 0, sync=False)
         for entry in foreign:
             copy.append(entry.frame())
     for path in (*log.files(folder), folder / FOLDER) if sync else ():

@@ -1,429 +1,352 @@
-"""What the segments say of a run as a whole, read without their rows."""
+"""From the ledger and the segments' outlines to each island's track.
 
-import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+An epoch counts if the ledger has a span of it, or while its owner is still part of the run. Its
+rounds count until the island's next epoch begins.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
 from dataclasses import dataclass, field
-from functools import partial
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
-from gridsieve.errors import InputError
-from gridsieve.gathering import paces, renumbering, stops
+from gridsieve.gathering import summary
 from gridsieve.gathering.outlines import Outlines
-from gridsieve.judge.hosts import seconds_at
+from gridsieve.gathering.summary import IslandRun
+from gridsieve.ledger.state import Island, Ledger
+from gridsieve.records import paces
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.info import LAST_MOMENTS_S, Cell, HostRecord, Pace, PublicKeys, RunInfo
+from gridsieve.records.history import History, Life, Track, bridged, last_moments, with_its_end
+from gridsieve.records.info import Cell, Epoch, Gone, Pace
 from gridsieve.records.observations import (
     Behind,
-    Broken,
     ByKind,
-    Heard,
-    MonitorGap,
+    Finished,
     Observation,
-    Offered,
     OrderPosted,
-    Overrun,
+    OrdersRead,
+    Unfinished,
 )
-from gridsieve.records.orders import End, EventName, Injected
-from gridsieve.records.segment import (
-    AFTER_THE_END,
-    Segment,
-    Start,
-)
-from gridsieve.runfolder.series import Span
-from gridsieve.scenario.events import check_reinstatements
-from gridsieve.scenario.model import Event, Scenario
-from gridsieve.scenario.place import Place
+from gridsieve.records.segment import Ending, Host, KeySpan, Segment, SegmentKey, Start, StreamId
+from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER
+from gridsieve.system.spans import Span, Spans
+
+_UNKNOWN = -1  # the stream of an epoch of which no start is here
 
 
 @dataclass
-class Incarnation:
-    """One start of a host. Nothing that it logged counts from its ``cut`` on."""
+class _Stream:
+    """All that its outlines say, whatever counts of that."""
 
-    host: int
-    first_round: int
-    successor: int | None = None  # the first round of the host's next start
-    cut: int | None = None  # that; or the round in which the run was stopped
-    rounds: int = 0  # how far its log goes
-    backed_up: int = 0  # how far a backup had confirmed it, whatever the ``cut``
-    follows: int | None = None  # see ``Segment``
-    end: End | None = None
-    written: bytes = b""  # the dates of its stores, as last logged
-    holes: list[Span] = field(default_factory=list)  # the rounds of segments that are missing
-    observations: list[Observation] = field(default_factory=list)
-    voided: list[Broken] = field(default_factory=list)  # from its ``cut`` on
-    heard: list[Heard] = field(default_factory=list)  # how far hosts of other cells got
-    paces: list[Pace] = field(default_factory=list)
-    names: dict[int, EventName] = field(default_factory=dict)  # by the numbers that it gave
-    briefed: int = 0  # how many of those it had before its first round
-    liars: renumbering.Liars = field(default_factory=dict)
+    seat: int
+    rounds: int = 0
+    end: Ending | None = None
     cpu_seconds: float = 0.0
+    start: Start | None = None
+    helped: dict[int, int] = field(default_factory=dict)
+    holes: list[Span] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+    paces: list[Pace] = field(default_factory=list)
+    failures: list[tuple[int, str]] = field(default_factory=list)  # each with its first round
+    segments: list[KeySpan] = field(default_factory=list)
 
-    @property
-    def whole(self) -> bool:
-        return self.end is not None and not self.holes
+    def add(self, segment: Segment, follows_a_hole: bool) -> None:
+        failed = self.rounds if segment.failed_round is None else segment.failed_round
+        self.failures += [(failed, text) for text in segment.failures]
+        if follows_a_hole:
+            self.holes.append((self.rounds, max(self.rounds, segment.rounds)))
+        self.end, self.cpu_seconds = (
+            segment.end or self.end,
+            max(self.cpu_seconds, segment.cpu_seconds),
+        )
+        self.rounds, self.start = max(self.rounds, segment.rounds), segment.start or self.start
+        self.observations += segment.observations
+        self.paces += segment.paces
+        self.helped |= segment.helped
 
-    def announced_in_vain(self) -> list[Broken]:
-        """A host tells of a break only once a backup has its round."""
-        return [one for one in self.voided if one.round < self.backed_up]
 
-    @property
-    def is_a_start(self) -> bool:
-        """Else it only carries the stores that ``gather --hosts`` found on a dead host's disk."""
-        return not any(isinstance(seen, Offered) for seen in self.observations)
+class _Stint(NamedTuple):
+    """One epoch of an island."""
+
+    cell: StreamId
+    first_round: int
+    until: int | None  # by the ledger, once that has closed it
+    owner: str
 
 
-class History:
-    """``start`` is None if no segment that was found has one."""
+@dataclass(eq=False, kw_only=True)
+class Logged(History):
+    runs: list[IslandRun]  # by island
 
+
+def read(outlines: Outlines, ledger: Ledger, planned: Scenario, engine: str = "live") -> Logged:
+    """``engine`` is for logs that have lost their starts."""
+    first = outlines.start or Start(engine=engine)
+    streams = _streams(outlines)
+    agenda, scenario = summary.agenda(planned, ledger)
+    reader = _Reader(streams, scenario, agenda)
+    ways = reader.live(ledger) if first.engine == "live" else reader.virtual()
+    runs = [_of_island(run, track, planned, at) for at, (track, run) in enumerate(ways)]
+    for run in runs:
+        run.engine, run.run, run.mark = first.engine, outlines.run, first.mark
+    scenario = with_its_end(scenario, max((run.cell.rounds_run for run in runs), default=0))
+    return Logged(
+        planned=planned,
+        scenario=scenario,
+        info=summary.merged(planned, ledger, runs),
+        tracks=[track for track, _ in ways],
+        orders=agenda.orders,
+        cuts=agenda.cuts,
+        keys=outlines.keys(),
+        key_seed=next((one.key_seed for one in outlines.telling if one.key_seed), b""),
+        is_taped=first.is_taped,
+        runs=runs,
+    )
+
+
+def _streams(outlines: Outlines) -> dict[StreamId, _Stream]:
+    streams: dict[StreamId, _Stream] = {}
+    firsts = outlines.firsts
+    for segment in outlines.telling:
+        key = segment.key
+        if key.id not in streams:
+            streams[key.id] = _Stream(key.seat)
+        streams[key.id].add(segment, key.number > 0 and key in firsts)
+    for span in outlines.spans:
+        streams[span[:2]].segments.append(span)
+    return streams
+
+
+def _of_island(run: IslandRun, track: Track, planned: Scenario, at: int) -> IslandRun:
+    """From that of its whole track."""
+    name = planned.islands[at].name
+
+    def is_own(node: str) -> bool:
+        return node.partition("/")[0] == name
+
+    epochs = [
+        replace(one, seats={node: seat for node, seat in one.seats.items() if is_own(node)})
+        for one in run.cell.epochs
+    ]
+    gone = (replace(one, nodes=tuple(filter(is_own, one.nodes))) for one in run.gone)
+    return replace(
+        run,
+        cell=replace(run.cell, islands=[name], epochs=epochs),
+        slow_code=[one for one in run.slow_code if is_own(one.node)],
+        overruns={node: count for node, count in run.overruns.items() if is_own(node)},
+        gone=[one for one in gone if one.nodes],
+        thinned=track.thinned.get(at, []),
+    )
+
+
+class _Reader:
     def __init__(
-        self,
-        found: Outlines,
-        gathered: Sequence[RunInfo] = (),
-        saved: Iterable[Injected] = (),
+        self, streams: dict[StreamId, _Stream], scenario: Scenario, agenda: Agenda
     ) -> None:
-        """``gathered`` tells of the tables that have been made of this run before.
+        self._streams, self._scenario, self._agenda = streams, scenario, agenda
 
-        ``saved`` are the events on the hosts' disks, which may have failed before they logged them.
-        """
-        self.start: Start | None = None
-        self.files: dict[str, bytes] = {}
-        self.run = found.run
-        self.keys = PublicKeys()
-        self.key_seed = b""
-        self.incarnations: dict[tuple[int, int], Incarnation] = {}  # by host and first round
-        self.late: dict[tuple[int, int], Incarnation] = {}  # starts after a stop, which add no row
-        self.agenda = Agenda([])  # until ``as_run``
-        self.stops: dict[int, int] = {}  # by host, where an order ended its cell
-        self._logged: dict[int, int] = defaultdict(int)  # by host, how far its logs go
-        self._failures: list[str] = []
-        self._failed_rounds: list[int] = []
-        self._unlisted_rounds: list[int] = []  # from which hosts ran other events than are listed
-        self.segments, self._firsts, outlines = found.spans, found.firsts, found.telling
-        lasts = {(one.key.host, one.key.incarnation): one for one in outlines}
-        ends = list(lasts.values())
-        withdrawn = renumbering.withdrawn(outlines)
-        logged = [own for one in outlines for own in one.injected if own.id not in withdrawn]
-        saved = (one for one in saved if one.id not in withdrawn)
-        self._overruns: dict[int, int] = {}  # by host that missed the stop, how far it ran
-        start = next((one.start for one in outlines if one.start), Start(engine="live"))
-        self._homes = {name: at for at, host in enumerate(start.hosts) for name in host.islands}
-        self._shares = {  # each host, with each island that it runs a controller of
-            (at, node.partition("/")[0])
-            for at, host in enumerate(start.hosts)
-            for node in host.nodes
-        }
-        self._behind: set[tuple[int, int]] = set()  # starts that a stop found behind their cells
-        self._stops_given = [
-            one.stop_round for one in ends if one.end == "asked" and one.stop_round
-        ]
-        self._find_stops(found, start, ends, logged, gathered)
-        known = {one.id: one for one in logged}
-        self.unlogged = list({one.id: one for one in saved if one.id not in known}.values())
-        events = (*known.values(), *self.unlogged)
-        self._ordered = [one.event for one in events]
-        self.injected = [one for one in events if self._has_begun(one.event)]
-        before: Incarnation | None = None
-        for host, first in lasts:
-            if first <= self.stops.get(host, AFTER_THE_END - 1):
-                if before is not None and before.host == host:
-                    before.successor = before.cut = first
-                before = self.incarnations[host, first] = Incarnation(host, first, rounds=first)
-                before.cut = self.stops.get(host)
-        for segment in outlines:
-            life = segment.key.host, segment.key.incarnation
-            if life in self.incarnations:
-                self._add(segment)
-            elif segment.key.incarnation < AFTER_THE_END and segment.key.number == 0:
-                self.late[life] = Incarnation(*life, observations=segment.observations)
-        self._final = {own.host for own in self._latest() if own.end}
-        backs = {(at, n % AFTER_THE_END): (at, n) for at, n in lasts if n >= AFTER_THE_END}
-        for own in self._latest():  # a host that died may have come back, too late to run
-            if own.end is None and (back := backs.get((own.host, own.first_round))):
-                self.incarnations[back] = Incarnation(*back, cut=back[1], rounds=back[1])
-                self._add(lasts[back])
+    def virtual(self) -> list[tuple[Track, IslandRun]]:
+        ways = []
+        for number, island in enumerate(self._scenario.islands):
+            id, host = (number, 0), Host("", [], [island.name])
+            lives = [self._life(id, host, range(NEVER))] if id in self._streams else []
+            track = Track(lives[0].rounds if lives else 0, lives, {id: range(NEVER)}, final={id})
+            ways.append((track, self._run(track, lives, Cell([]))))
+        return ways
 
-    def _find_stops(
-        self,
-        found: Outlines,
-        start: Start,
-        ends: list[Segment],
-        logged: list[Injected],
-        gathered: Sequence[RunInfo],
-    ) -> None:
-        everybody = sorted({0, *range(len(start.hosts)), *(one.key.host for one in ends)})
-        for hosts in stops.together(start.cells) or [everybody]:
-            own = [one for one in ends if one.key.host in hosts]
-            if not any(one.end for one in own):
-                continue
-            reach = partial(stops.reached, found, own, start.round_ms)
-            behind = (
-                one.key for one in own if one.stop_round and one.rounds < reach(one.stop_round)
+    def live(self, ledger: Ledger) -> list[tuple[Track, IslandRun]]:
+        cells: dict[int, dict[int, StreamId]] = defaultdict(dict)  # by island and epoch
+        for id, stream in self._streams.items():
+            if stream.start and not stream.seat:
+                for number, epoch in stream.start.epochs.items():
+                    cells[number][epoch] = id
+        ways, known = [], dict[object, tuple[Track, IslandRun]]()
+        for number, planned in enumerate(self._scenario.islands):
+            island = ledger.islands[number] if ledger.entries else Island(planned.size)
+            stints = tuple(self._stints(ledger, island, cells[number]))
+            is_known = all(one.cell in self._streams for one in stints)
+            if (key := (stints, island.ended, is_known or number)) not in known:
+                known[key] = self._way(stints, number, island)
+            ways.append(known[key])
+        return ways
+
+    def _stints(self, ledger: Ledger, island: Island, cells: dict[int, StreamId]) -> list[_Stint]:
+        stints = [
+            _Stint(
+                cells.get(span.reached.epoch, (_UNKNOWN, span.reached.epoch)),
+                span.rounds.start,
+                span.rounds.stop,
+                ledger.writers[span.writer].name,
             )
-            self._behind.update((key.host, key.incarnation) for key in behind)
-            for cell in {tuple(start.cell_of(at).hosts if start.cells else hosts) for at in hosts}:
-                starts = (one.event.at for one in logged if self._hosts_of(one.event) & {*cell})
-                tabled = (one.cell_of(at).rounds_run for one in gathered for at in cell)
-                if (stop := stops.stop_of(own, max(tabled, default=0), starts, reach)) is not None:
-                    self.stops |= dict.fromkeys(cell, stop)
-                    self._overruns |= stops.ran_past(stop, [s for s in own if s.key.host in cell])
+            for span in island.spans
+        ]
+        is_open = island.owner is not None and ledger.is_live(island.owner)
+        for epoch, id in sorted(cells.items()):  # a folder's copy of the ledger may be behind
+            if epoch > island.epoch or (epoch == island.epoch and is_open):
+                start = self._start(id)
+                stints.append(_Stint(id, start.first_round, None, start.hosts[0].name))
+        return stints
 
-    def _has_begun(self, event: Event) -> bool:
-        """Or would have, in a cell that was not stopped."""
-        return any(event.at < self.stops.get(host, math.inf) for host in self._hosts_of(event))
+    def _start(self, cell: StreamId) -> Start:
+        start = self._streams[cell].start
+        assert start is not None
+        return start
 
-    def _unbegun(self) -> list[tuple[int, str, str]]:
-        """Each injected event, with each of its islands whose rounds ended before it."""
-        due = {(one.at, str(one.do), island) for one in self._ordered for island in one.by_island()}
-        return sorted(one for one in due if one[0] >= self._logged_of(one[2]))
+    def _way(
+        self, stints: tuple[_Stint, ...], number: int, island: Island
+    ) -> tuple[Track, IslandRun]:
+        track, cell, everyone = Track(), Cell([]), list[Life]()
+        for stint, later in pairwise([*stints, None]):
+            assert stint is not None
+            counted = range(stint.first_round, later.first_round if later else NEVER)
+            start = self._streams[stint.cell].start if stint.cell in self._streams else None
+            start = start or self._presumed(stint, number)
+            lives = self._crew(stint, start, counted)
+            owner = lives[0]
+            track.rounds = owner.rounds if owner.end or stint.until is None else stint.until
+            cut_off = [one for one in lives[1:] if self._lacks_its_end(one)]
+            if owner.rounds < (stint.until or 0) or (island.ended and not (later or owner.end)):
+                cut_off.append(owner)
+            for life in cut_off:
+                life.holes.append((min(life.rounds, track.rounds), track.rounds))
+                life.rounds = track.rounds
+            for life in lives:
+                life.rounds = min(life.rounds, track.rounds) if later is None else life.rounds
+                self._find_gone(life, lives, start)
+                track.streams[life.id] = counted
+            _add_epoch(cell, start, lives, track.rounds, self._scenario.round_ms)
+            everyone += lives
+        track.lives = [
+            one
+            for one in everyone
+            if one.first_round < min(track.streams[one.id].stop, track.rounds)
+        ]
+        self._tell_each_order(track.lives)
+        run = self._run(track, everyone, cell)
+        if stints and island.epoch < 0:  # without the ledger, nobody knows what was ordered
+            run.end = None
+        if run.end:
+            track.final = {stints[-1].cell}
+        return track, run
 
-    def _logged_of(self, island: str) -> int:
-        """The most rounds that a host of its plant, or of any of its controllers, has logged."""
-        hosts = [self._homes.get(island, 0), *(at for at, own in self._shares if own == island)]
-        return max(self._logged[host] for host in hosts)
+    def _lacks_its_end(self, helper: Life) -> bool:
+        """Whether its owner has logged more of it than is here."""
+        spans = self._streams[helper.id].segments if helper.id in self._streams else []
+        held = max((first + count for _, _, first, count in spans), default=0)
+        return held < self._streams[helper.cell].helped.get(helper.seat, 0)
 
-    def _hosts_of(self, event: Event) -> set[int]:
-        return {self._homes.get(island, 0) for island in event.by_island()}
+    def _presumed(self, stint: _Stint, number: int) -> Start:
+        island = self._scenario.islands[number]
+        return Start(engine="live", hosts=[Host(stint.owner, island.nodes, [island.name])])
 
-    def _latest(self) -> list[Incarnation]:
-        return list({own.host: own for own in self.incarnations.values()}.values())
+    def _crew(self, stint: _Stint, start: Start, counted: range) -> list[Life]:
+        """By seat."""
+        lowest, epoch = stint.cell
+        lives = []
+        for seat, host in enumerate(start.hosts):
+            life = self._life(SegmentKey.first({lowest: epoch}, seat).id, host, counted)
+            life.cell, life.seat = stint.cell, seat
+            lives.append(life)
+        return lives
 
-    def _add(self, segment: Segment) -> None:
-        own = self.incarnations[segment.key.host, segment.key.incarnation]
-        cut = math.inf if own.cut is None else own.cut
-        failed = own.rounds if segment.failed_round is None else segment.failed_round
-        if segment.failures and failed <= (own.successor or NEVER):
-            self._failed_rounds.append(failed)
-            self._failures += segment.failures
-        reached = int(min(max(own.rounds, segment.rounds), cut))
-        if segment.key.number and segment.key in self._firsts:
-            own.holes.append((own.rounds, reached))
-        own.rounds, own.backed_up = reached, max(own.backed_up, segment.backed_up)
-        own.follows = own.follows if segment.key.number else segment.follows
-        self._logged[own.host] = max(self._logged[own.host], min(segment.rounds, reached))
-        own.end, own.written = segment.end or own.end, segment.written or own.written
-        own.observations += [seen for seen in segment.observations if seen.round < cut]
-        own.voided += [o for o in segment.observations if isinstance(o, Broken) and o.round >= cut]
-        own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
-        self.key_seed = self.key_seed or segment.key_seed
-        if segment.start is not None:
-            self.start = self.start or segment.start
-            self.files = self.files or segment.start.files
-            self.keys.nodes |= segment.start.keys.nodes
-            self.keys.operators |= segment.start.keys.operators
-        own.names |= {one.number: one.name for one in segment.numbered}
-        own.briefed = own.briefed if segment.key.number else len(own.names)
-        own.heard = segment.heard or own.heard
-        own.paces += [pace for pace in segment.paces if pace.round < cut]
+    def _life(self, id: StreamId, host: Host, counted: range) -> Life:
+        first, cut = counted.start, counted.stop
+        life = Life(id=id, host=host, first_round=first, rounds=first)
+        life.successor = None if cut == NEVER else cut
+        if stream := self._streams.get(id):
+            life.rounds, life.end = max(first, min(stream.rounds, cut)), stream.end
+            life.holes = [
+                (max(first, min(a, cut)), max(first, min(b, cut))) for a, b in stream.holes
+            ]
+            life.observations = [  # a round that hangs never counts, and may not hang again
+                seen
+                for seen in stream.observations
+                if seen.round < cut or isinstance(seen, Unfinished | Finished)
+            ]
+            life.paces = [pace for pace in stream.paces if pace.round < cut]
+            life.cpu_seconds = stream.cpu_seconds
+        return life
 
-    @property
-    def rounds(self) -> int:
-        """How far the run got: as far as any host's log."""
-        return max(self._logged.values(), default=0)
+    def _find_gone(self, life: Life, crew: list[Life], start: Start) -> None:
+        """A helper whose records stop may have died, or run on. The others' heartbeats tell."""
+        spans = [(first, max(until, first + 1), False) for first, until in life.holes]
+        if life.seat:
+            life.heard, ran = Spans(), Spans()
+            for mate in (one for one in crew if one is not life):
+                life.heard |= mate.may_have_heard(life.seat)
+                ran |= mate.heard_from(life.seat)
+            moments = last_moments(start.round_ms * start.slowdown / 1000)
+            unlogged = Spans() if life.end else bridged(ran.within(life.rounds, NEVER))
+            spans += [(first, until, until - first <= moments) for first, until in unlogged]
+        own = (*life.host.islands, *life.host.nodes)
+        life.gone = [Gone(0, *span, name=life.host.name, nodes=own) for span in spans]
 
-    def end(self, host: int) -> int:
-        """Of its cell. One that was not stopped counts as lost from where its logs end."""
-        return min(self.stops.get(host, NEVER), self.rounds)
+    def _tell_each_order(self, lives: list[Life]) -> None:
+        """A worker logs only the last order that it has read. It gets one for each late order."""
+        events, due = self._scenario.events, set(self._agenda.orders)
+        for _, crew in groupby(lives if due else [], lambda life: life.cell):
+            posted = set[int]()
+            for life in crew:
+                seen = ByKind(life.observations)
+                new = {one.order: one.round for one in seen[OrderPosted] if one.order in due}
+                late = sorted(order for order, round in new.items() if round > events[order].at)
+                told: dict[str, int] = defaultdict(int)  # by worker: how many of those
+                for read in seen[OrdersRead]:
+                    first, told[read.node] = told[read.node], bisect_right(late, read.order)
+                    had = late[first : told[read.node]]
+                    life.observations += [replace(read, order=order) for order in had]
+                posted |= new.keys()
+            due -= posted
 
-    @property
-    def successors(self) -> dict[tuple[int, int], int]:
-        """For each start that another followed, the first round of that."""
-        lives = self.incarnations.items()
-        return {key: own.successor for key, own in lives if own.successor is not None}
-
-    def replaced(self, host: int, incarnation: int) -> int | None:
-        """The round in which another start took over from the one that wrote these stores."""
-        if incarnation >= AFTER_THE_END and not (self.start and self.start.mark):
-            return None  # releases without a mark did not note which start that was
-        life = self.incarnations.get((host, incarnation % AFTER_THE_END))
-        return life.successor if life else None
-
-    @property
-    def is_whole_but_for_restarts(self) -> bool:
-        """Format 2 folders without ``segments`` may call such a run complete."""
-        lives, hosts = self.incarnations.values(), self.start.hosts if self.start else []
-        ended = len(self._final) == len(hosts) and not any(own.holes for own in lives)
-        return ended and any(own.first_round for own in lives)
-
-    def as_run(self, scenario: Scenario) -> Scenario:
-        """The scenario of round 0, with the events that were injected, and with its real end.
-
-        From here on, the observations name each event by its index in that. So call it only once.
-        """
-        self.agenda = agenda = Agenda(scenario.events)
-        if self.injected:
-            agenda.add(self.injected)
-            scenario = msgspec.structs.replace(scenario, events=agenda.events)
-            self._check_concurrent(scenario)
-        for life in self.incarnations.values():
-            life.liars = renumbering.liars(life.names, agenda)
-            life.observations = [*renumbering.observations(life.observations, life.names, agenda)]
-        for host in range(len(self.start.hosts) if self.start and self.injected else 0):
-            self._check_rejoins(host)
-        if scenario.open_ended:
-            due = [event.at for event in scenario.events]
-            profiles = [memoryview(series.rounds).cast("i") for series in scenario.series]
-            due += [rows[0] for rows in profiles]
-            if scenario.expect:  # a gate needs their ends too
-                due += [rows[-1] for rows in profiles]
-                ends = (event.until or 0 for event in scenario.events)
-                due += [until for until in ends if until < scenario.rounds]
-            rounds = max(1, self.rounds, *(at + 1 for at in due))
-            return msgspec.structs.replace(scenario, rounds=rounds, open_ended=False)
-        return scenario
-
-    def _check_concurrent(self, scenario: Scenario) -> None:
-        """Two events have one counter if each was checked without knowledge of the other."""
-        counts = Counter(one.id.counter for one in self.injected)
-        if rounds := [one.event.at for one in self.injected if counts[one.id.counter] > 1]:
-            try:
-                check_reinstatements(scenario.events, Place("", "event"))
-            except InputError as error:
-                self._failures.append(f"events that were injected on two hosts conflict: {error}")
-                self._unlisted_rounds.append(min(rounds))
-
-    def _check_rejoins(self, host: int) -> None:
-        """A hit has one start, so the tables cannot say that its host ran without it later on.
-
-        Nor does any log say whether the host obeyed an event that began before it came back.
-        """
-        assert self.start is not None
-        agenda, islands, had = self.agenda, self.start.hosts[host].touched(), set[int]()
-        for life in (life for life in self.incarnations.values() if life.host == host):
-            posted = {one.order: one.round for one in ByKind(life.observations)[OrderPosted]}
-            briefed = {agenda.indexes.get(name) for name in [*life.names.values()][: life.briefed]}
-            begun = {at for at in agenda.orders if agenda.events[at].at < life.first_round}
-            for order in sorted((had | begun) - briefed) if not life.holes else ():
-                event = agenda.events[order]
-                since = max(life.first_round, event.at)
-                lacked = since < min(posted.get(order, life.rounds), event.until or life.rounds)
-                if lacked and not islands.isdisjoint(event.by_island()):
-                    text = f"host {host} rejoined without event {order}, which was in force by then"
-                    self._failures.append(text)
-                    self._unlisted_rounds.append(since)
-            had |= posted.keys()
-
-    def info(self, scenario: Scenario) -> RunInfo:
-        start = self.start or Start(engine="live")
-        virtual = start.engine == "virtual"
-        lives = list(self.incarnations.values())
-        latest = {own.host: own for own in self._latest()}
-        ended = {host for host, own in latest.items() if own.end and own.is_a_start}
-        # One that left earlier may have rejoined, in a log that is not here.
-        final = {host for host in self._final if latest[host].rounds >= self.end(host)}
-        hosts = range(len(scenario.islands if virtual else start.hosts))
-        if virtual:
-            homes = {island.name: at for at, island in enumerate(scenario.islands)}
-            reached = {name: latest[at].rounds if at in latest else 0 for name, at in homes.items()}
-        else:
-            reached = {name: self.end(at) for at in hosts for name in start.hosts[at].islands}
-        rounds = max(reached.values(), default=self.rounds)
-        short = min(reached.values(), default=rounds) < scenario.rounds
-        ends = {own.end for own in lives}
-        asked = "asked" in ends and bool(self.stops)
-        cells = [self._as_run(cell, scenario) for cell in start.cells or [start.cell_of(0)]]
-        if scenario.open_ended:  # a host that left while others ran on has ended only its own part
-            closing = self._latest() if virtual else self._last_to_end(cells, scenario.round_ms)
-            asked |= any(own.end in ("asked", "interrupted") for own in closing)
-        slowest = max(cells, key=lambda cell: cell.slowdown)
-        seen = ByKind(one for life in lives for one in life.observations)
-        # While a host has no log of some rounds, it may have run them in a start that is not known.
-        lasted = [own for own in lives if virtual or own.rounds == self.end(own.host)]
-        restarted = {own.host for own in lives if own.first_round}
-        whole = {own.host for own in lasted if own.whole} - restarted
-        informed = {own.host for own in lasted if own.whole or self._has_orders(own)} - restarted
-        complete = bool(hosts) and whole == set(hosts)
-        is_resumed = len(start.hosts) == 1 and bool(restarted)  # so no one date fits its rounds
-        complete &= not self._overruns  # the logs hold rows that the tables do not
-        return RunInfo(
-            engine=start.engine,
-            run=self.run,
-            mark=start.mark,
-            slowdown=slowest.slowdown,
-            paces=slowest.paces,
-            waited=slowest.waited,
-            cells=[] if virtual else cells,
+    def _run(self, track: Track, lives: list[Life], cell: Cell) -> IslandRun:
+        """``lives`` has those too that ran no round."""
+        streams = [self._streams[one.id] for one in lives if one.id in self._streams]
+        track.segments = sorted(span for stream in streams for span in stream.segments)
+        told = ((life, one) for life in lives for one in life.observations)
+        seen = ByKind(one for life, one in told if not (life.seat and isinstance(one, Behind)))
+        owners = [one for one in lives if not one.seat]
+        end = owners[-1].end if owners else None
+        run = IslandRun(
+            cell=paces.as_run(cell, cell.paces, seen, track.rounds, self._scenario.round_ms),
+            end=None if end == "released" else end,
+            is_whole=end is not None and not any(one.holes for one in lives),
+            segments=track.segments,
+            cpu_seconds=[(one.id, one.cpu_seconds) for one in lives],
+            failures=[failure for stream in streams for failure in stream.failures],
             slow_code=paces.slow_code(seen),
             overruns=paces.overruns(seen),
-            started_unix=None if is_resumed else start.started_unix,
-            rounds_run=rounds,
-            island_rounds={name: own for name, own in reached.items() if own < rounds},
-            cpu_seconds=math.fsum(own.cpu_seconds for own in lives),
-            interrupted=not self._failures and (short or ends == {None}),
-            asked_to_stop=asked,
-            open_ended=scenario.open_ended,
-            complete=complete,
-            segments=[] if complete else self.segments,
-            failures=list(dict.fromkeys(self._failures)),
-            failed_round=min(self._failed_rounds + self._unlisted_rounds, default=None),
-            unbegun=self._unbegun(),
-            unlisted_round=min(self._unlisted_rounds, default=None),
-            voided=[one for own in latest.values() for one in own.announced_in_vain()],
-            every_event=not virtual and len(set(hosts) - informed) < start.event_disks,
-            hosts=[
-                HostRecord(
-                    **msgspec.structs.asdict(host),
-                    lost=at not in ended,
-                    final=at in final,
-                    left=latest[at].rounds if at in self._final - final else None,
-                    asked_to_stop=at in self._final - final
-                    and self._was_to_end(latest[at], cells, scenario),
-                    ran_until=self._overruns.get(at),
-                )
-                for at, host in enumerate(start.hosts)
-            ],
+            gone=[span for life in lives for span in life.gone],
         )
-
-    def _was_to_end(self, life: Incarnation, cells: list[Cell], scenario: Scenario) -> bool:
-        """Of a host that ended before the others: it obeyed a stop, or left just as one was given.
-
-        A scheduler ends an open-ended run by a signal to all hosts, of which only one stops it.
-        """
-        if life.end == "asked":
-            return (life.host, life.first_round) not in self._behind
-        if not (scenario.open_ended and self._stops_given):
-            return False
-        cell = next((cell for cell in cells if life.host in cell.hosts), cells[0])
-        round_s = scenario.round_ms * (1.0 if cell.waited else cell.slowdown) / 1000
-        left_s = seconds_at(cell, life.rounds, scenario.round_ms)
-        return min(self._stops_given) * round_s - left_s <= LAST_MOMENTS_S
-
-    def _has_orders(self, life: Incarnation) -> bool:
-        """Whether its holes hide no injected event, nor when that was obeyed.
-
-        The last segment repeats the events, in the releases that have a mark.
-        """
-        posted = {one.order for one in ByKind(life.observations)[OrderPosted]}
-        return bool(life.end and self.start and self.start.mark) and posted >= {*self.agenda.orders}
-
-    def _last_to_end(self, cells: list[Cell], round_ms: float) -> list[Incarnation]:
-        """By the wall clock, since each cell has rounds of its own."""
-        homes = {host: cell for cell in cells for host in cell.hosts}
-
-        def when(host: int, round: int) -> float:
-            return seconds_at(homes.get(host, cells[0]), round, round_ms)
-
-        last = max((when(*logged) for logged in self._logged.items()), default=0.0)
-        return [own for own in self._latest() if when(own.host, own.rounds) >= last]
-
-    def _as_run(self, cell: Cell, scenario: Scenario) -> Cell:
-        lives = [own for own in self.incarnations.values() if own.host in cell.hosts]
-        timed = _steadiest(lives) if cell.waited else lives
-        marks = [pace for own in timed for pace in own.paces]
-        lags = (one for own in timed for one in own.observations if isinstance(one, Behind))
-        slow = (one for own in lives for one in own.observations if isinstance(one, Overrun))
-        seen = ByKind([*lags, *slow])
-        rounds = max((self._logged[host] for host in cell.hosts), default=0)
-        return paces.as_run(cell, marks, seen, rounds, scenario.round_ms)
+        if behind := run.cell.behind:
+            own = [one for one in owners if one.first_round <= behind.round][-1:] or owners
+            crew = [one.host.name for one in lives if one.cell == own[0].cell]
+            run.held_up_by = crew[min(behind.host, len(crew) - 1)]
+        unknown = (one for one in seen[OrderPosted] if one.order >= len(self._scenario.events))
+        run.unlisted_round = min((one.round for one in unknown), default=None)
+        run.cell.interrupted = end != "finished" and not run.failures
+        return run
 
 
-def _steadiest(lives: list[Incarnation]) -> list[Incarnation]:
-    """Those of the host that ran the most rounds. Its clock speaks for a cell whose time waited."""
-    rounds = Counter[int]()
-    for own in lives:
-        gaps = (one.until - one.round for one in own.observations if isinstance(one, MonitorGap))
-        rounds[own.host] += own.rounds - own.first_round - sum(gaps)
-    host = max(rounds, key=rounds.__getitem__, default=None)
-    return [own for own in lives if own.host == host]
+def _add_epoch(cell: Cell, start: Start, crew: list[Life], until: int, round_ms: float) -> None:
+    """Each epoch begins on time by a clock of its own, so the lag of the earlier ones is added."""
+    first, owner = crew[0].first_round, crew[0]
+    if start.started_unix is not None or not cell.epochs:
+        cell.slowdown, cell.waited = start.slowdown, start.waited
+    due_s = first * round_ms * cell.slowdown / 1000
+    lag_s = cell.seconds_at(first, round_ms) - due_s if cell.paces else 0.0
+    if cell.paces:
+        cell.paces.append(Pace(first, due_s + lag_s, cell.slowdown))
+    cell.paces += [replace(pace, seconds=pace.seconds + lag_s) for pace in owner.paces]
+    cell.epochs.append(
+        Epoch(
+            first_round=first,
+            until=until,
+            hosts=[life.host.name for life in crew],
+            seats={node: life.seat for life in crew[1:] for node in life.host.nodes},
+            lost=[life.seat for life in crew if life.end is None],
+            started_unix=start.started_unix and start.started_unix - lag_s,
+        )
+    )

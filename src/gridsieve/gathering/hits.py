@@ -5,62 +5,67 @@ An order can come late, as after a partition, and so can a signal.
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from typing import TypeVar, get_args
 
 from msgspec.structs import replace
 
 from gridsieve.faults import timeline
 from gridsieve.gathering.witness import Witness
-from gridsieve.records.agenda import Agenda
 from gridsieve.records.faults import HAD_ORDER, Fault
+from gridsieve.records.history import History
 from gridsieve.records.observations import (
     Lingering,
     OfNode,
     OrderPosted,
     OrdersRead,
     Postponed,
+    Prolonged,
     Restarting,
     Signalled,
     Stage,
 )
 from gridsieve.runfolder.tables import Hit
-from gridsieve.scenario.model import Event, Scenario
+from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _Kind = TypeVar("_Kind", bound=OfNode)
 
 
-def _by_node(hosts: Iterable[Witness], kind: type[_Kind]) -> dict[str, list[_Kind]]:
+def _by_node(homes: Mapping[str, Witness], kind: type[_Kind]) -> dict[str, list[_Kind]]:
     found = defaultdict(list)
-    for host in hosts:
+    for host in dict.fromkeys(homes.values()):
         for seen in host.seen[kind]:
-            found[seen.node].append(seen)
+            if homes.get(seen.node) is host:
+                found[seen.node].append(seen)
     return found
 
 
 class Signals:
-    """Crashes and pauses in one cell. ``homes`` has each node's host."""
+    """Crashes and pauses on one island. ``homes`` has each node's machines."""
 
     def __init__(
         self,
         scenario: Scenario,
         numbers: Iterable[int],
-        hosts: Sequence[Witness],
         homes: Mapping[str, Witness],
+        prolonged: Mapping[int, Prolonged],
         rounds: int,
     ) -> None:
         self._seed = scenario.seed
         self._homes = homes
-        self._told, self._restarting = _by_node(hosts, Signalled), _by_node(hosts, Restarting)
-        self._lingering = _by_node(hosts, Lingering)
+        self._told, self._restarting = _by_node(homes, Signalled), _by_node(homes, Restarting)
+        self._lingering = _by_node(homes, Lingering)
         self._rounds = rounds
         self._events: dict[str, dict[int, Event]] = defaultdict(dict)  # by node and number
         for number in numbers:
             event = scenario.events[number]
+            if number in prolonged:
+                event = replace(event, until=prolonged[number].until)
             for node in homes.keys() & event.nodes if event.kind.target == "process" else ():
                 self._events[node][number] = event
-        for seen in (seen for host in hosts for seen in host.seen[Postponed]):
+        for seen in chain(*_by_node(homes, Postponed).values()):
             own, number = self._events[seen.node], seen.event
             if number in own:
                 own[number] = replace(own[number], at=seen.round, until=seen.until)
@@ -153,26 +158,23 @@ class Signals:
 
 
 class Deliveries:
-    """Every other event. ``homes`` has the host of each node, and of each island's plant."""
+    """Every other event. ``homes`` has the machines of each node, and of the island's plant."""
 
     def __init__(
         self,
-        scenario: Scenario,
-        hosts: Sequence[Witness],
+        history: History,
+        island: Island,
         homes: Mapping[str, Witness],
-        agenda: Agenda,
+        prolonged: Mapping[int, Prolonged],
         rounds: int,
     ) -> None:
-        self._events = scenario.events
-        self._islands = {island.name: island for island in scenario.islands}
-        self._homes = homes
-        self._injected = agenda.orders
-        self._rounds = rounds
-        self._cut_short = agenda.cuts
+        self._events, self._island = history.scenario.events, island
+        self._homes, self._prolonged, self._rounds = homes, prolonged, rounds
+        self._injected, self._cut_short = history.orders, history.cuts
         # The first round in which a host had posted an order, and a node or a plant had read it.
         self._posted: dict[tuple[Witness, int], int] = {}
         self._read: dict[tuple[str, int], int] = {}
-        for host in hosts:
+        for host in dict.fromkeys(homes.values()):
             for posted in sorted(host.seen[OrderPosted], key=lambda seen: seen.round):
                 self._posted.setdefault((host, posted.order), posted.round)
             for read in sorted(host.seen[OrdersRead], key=lambda seen: seen.round):
@@ -185,21 +187,27 @@ class Deliveries:
 
         An event that several nodes carry out is in force once the last of them has it.
         """
-        event, island = self._events[hit.event], hit.node.rpartition("/")[0]
+        event, island = self._events[hit.event], self._island.name
+        if late := self._prolonged.get(hit.event):
+            hit.until = late.until if late.until <= self._rounds else None
+            if not (event.kind.compromises or event.kind.attacks):  # else a lie may be from before
+                hit.round = late.round
         if hit.event in self._cut_short:
             cut = self._cut_short[hit.event]
-            until = min(self._obeyed(cut.order, hit.node), cut.until or self._rounds)
+            own_end = late.until if late else cut.until
+            until = min(self._obeyed(cut.order, hit.node), own_end or self._rounds)
             hit.until = until if until < self._rounds else None
         if (order := self._order_of(hit.event)) is None:
             return True
         end = hit.until or self._rounds
-        hit.round = self._obeyed(order, island if event.kind.target == "plant" else hit.node)
+        actor = island if event.kind.target == "plant" else hit.node
+        hit.round = max(hit.round, self._obeyed(order, actor))
         happened = hit.round < end
         if not happened and event.at < end:
             self._too_late(event, hit.node, hit.round)
         if event.kind.target in ("operator", "network"):
-            links = event.links_on(self._islands[island])
-            nodes = event.actors_on(self._islands[island])
+            links = event.links_on(self._island)
+            nodes = event.actors_on(self._island)
             obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
             last = max([*obeyed, *(self._unsure_until(order, node) for node in nodes)])
             first, hit.round = min(obeyed), min(last, end - happened)

@@ -10,27 +10,30 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
-from gridsieve.gathering import copies, taping, unlisted
-from gridsieve.gathering.checkpoints import Life, Reading
+from gridsieve.gathering import copies, taping
+from gridsieve.gathering.checkpoints import Reading
 from gridsieve.gathering.copies import Copy, Disk
 from gridsieve.gathering.course import Course, long_spikes
 from gridsieve.gathering.measured import Measured
-from gridsieve.gathering.outlines import joined
 from gridsieve.judge.island import IslandOutcome
 from gridsieve.records import log
-from gridsieve.records.info import RunInfo
+from gridsieve.records.history import Track
+from gridsieve.records.info import PublicKeys, RunInfo
 from gridsieve.records.parcel import Parcel
+from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import (
-    AFTER_THE_END,
     KeySpan,
+    Saved,
     Segment,
     SegmentKey,
+    StreamId,
+    joined,
 )
 from gridsieve.runfolder import series, tables
-from gridsieve.runfolder.assembly import IslandRows
+from gridsieve.runfolder.assembly import IslandRows, Tabled
 from gridsieve.runfolder.series import Batches
 from gridsieve.system import workers as pools
 from gridsieve.system.rounds import NEVER
@@ -56,6 +59,7 @@ class IslandRecords(Struct):
     left_out: list[pa.RecordBatch] = []
     lies: tables.Lies = {}
     stores: dict[str, bytes] = {}  # by node, until they are written
+    keys: PublicKeys = field(default_factory=PublicKeys)
 
 
 class Pass(ABC):
@@ -64,13 +68,16 @@ class Pass(ABC):
         self.fed: list[KeySpan] = []
         self.stale = False
         self.needs_rows = True
+        self.saved_round = 0  # of the newest segment that has the island's whole state
         self._course = course
         self._island = course.scenario.islands[number]
         self._block = series.block_rounds(self._island)
         self._rows = IslandRows(self._island, course.live, course.published.islands.get(number))
         self._stores: dict[str, bytes] = {}  # by node, once it is closed
-        self._reach: dict[Life, int] = {}  # the round after its last row or note
-        self._images: dict[tuple[int, Life], tuple[int, int, bytes]] = {}  # number, rounds, image
+        self._reach: dict[StreamId, int] = {}  # the round after its last row or note
+        # By controller and stream: the newest segment's number and rounds, and the store.
+        self._images: dict[tuple[int, StreamId], tuple[int, int, bytes]] = {}
+        self._saved: list[tuple[int, SegmentKey, Saved]] = []  # with their streams' places
 
     @property
     def taken(self) -> int:
@@ -88,10 +95,10 @@ class Pass(ABC):
         self.stale |= self._reading() != before or course.rounds(self.number) < self.taken
 
     def add(self, key: SegmentKey, parcel: Parcel) -> None:
-        cut = self._admit(key, parcel.first, self._rows.until(parcel))
+        counted = self._admit(key, parcel.first, self._rows.until(parcel))
         if not self.stale:
-            self._course.renumber((key.host, key.incarnation), self.number, parcel)
-            self._rows.add(key, parcel, cut)
+            self._course.history.renumber(key.id, self.number, parcel)
+            self._rows.add(key, parcel, counted)
 
     def add_lacks(self, segment: Segment, path: Path) -> None:
         """Note what a segment has given up."""
@@ -99,9 +106,17 @@ class Pass(ABC):
         self._rows.thinned.update(span[1:] for span in segment.thinned if span[0] == self.number)
 
     def add_store(self, segment: Segment, index: int, image: bytes) -> None:
-        place = index, (segment.key.host, segment.key.incarnation)
-        found = segment.key.number, segment.rounds, image
+        found, place = (segment.key.number, segment.rounds, image), (index, segment.key.id)
         self._images[place] = max(found, self._images.get(place, found))
+
+    def add_saved(self, segment: Segment, saved: Saved) -> None:
+        """Only what follows the last checkpoint is kept."""
+        key = segment.key
+        self._saved.append((list(self._track.streams).index(key.id), key, saved))
+        if saved.is_whole:
+            self.saved_round = max(self.saved_round, segment.rounds)
+            last = max(one[:2] for one in self._saved if one[2].is_whole)
+            self._saved = [one for one in self._saved if one[:2] >= last]
 
     def make_room(self, round: int) -> None:
         """Pass on the whole blocks before this round, so that memory stays flat."""
@@ -116,10 +131,12 @@ class Pass(ABC):
         lost = self._choose_stores(disks)
         measured = course.measure(number, self._rows.gaps(rounds))
         measured.faults[:0] = long_spikes(course.parts[number], rounds)
-        orders = []
-        if len(course.info.hosts) > 1 and not course.info.complete:
-            orders = unlisted.orders(course, number, self._stores.values())
-        return IslandResult(number, measured, orders, lost)
+        unlisted = course.history.unlisted(number, self._stores.values())
+        return IslandResult(number, measured, unlisted, lost)
+
+    @property
+    def _track(self) -> Track:
+        return self._course.tracks[self.number]
 
     @abstractmethod
     def _pass_on(self, batches: Batches) -> None:
@@ -132,13 +149,12 @@ class Pass(ABC):
     def _take(self, stop: int, *, last: bool = False) -> None:
         self._pass_on(self._rows.take(stop, last=last))
 
-    def _admit(self, key: SegmentKey, first: int, until: int) -> int:
-        """Note rounds that a start has logged. Returns the first that does not count."""
-        life = key.host, key.incarnation
-        cut = self._course.cut(life)
-        self._reach[life] = max(until, self._reach.get(life, 0))
-        self.stale |= first < cut and self._is_late(key, first)
-        return cut
+    def _admit(self, key: SegmentKey, first: int, until: int) -> range:
+        """Note rounds that a stream has logged. Returns those that count."""
+        counted = self._course.counted(self.number, key.id)
+        self._reach[key.id] = max(until, self._reach.get(key.id, 0))
+        self.stale |= first < counted.stop and self._is_late(key, first)
+        return counted
 
     def _is_late(self, key: SegmentKey, first: int) -> bool:
         return first < self.taken
@@ -150,22 +166,34 @@ class Pass(ABC):
             course.event_numbers[self.number], course.parts[self.number].events, strict=True
         )
         hijacks = [number for number, event in events if event.do == "hijack" and event.at < reach]
-        return hijacks, [min(self._course.cut(life), until) for life, until in self._reach.items()]
+        cuts = [min(course.counted(self.number, id).stop, end) for id, end in self._reach.items()]
+        return hijacks, cuts
+
+    def _logged_stores(self) -> Iterator[tuple[int, StreamId, int, bytes]]:
+        """Each with its controller, its stream, and the last round that it is known to cover."""
+        for (index, stream), (_, rounds, image) in self._images.items():
+            yield index, stream, rounds, image
+        if any(saved.is_whole for _, _, saved in self._saved):
+            state = IslandState(self.number, self._island)
+            for _, key, saved in sorted(self._saved, key=lambda one: one[:2]):  # noqa: B007
+                state.add(saved)
+            images = state.images()
+            for index in range(self._island.size):
+                yield index, key.id, self._track.rounds - 1, images.get(index, b"")
 
     def _choose_stores(self, disks: Sequence[Disk]) -> dict[str, str]:
         """Returns the digests of those that were sealed, and are lost."""
-        history, nodes = self._course.history, self._island.nodes
+        track, nodes = self._track, self._island.nodes
         logged: list[list[Copy]] = [[] for _ in nodes]
         final: dict[int, bytes] = {}
-        for (index, life), (_, rounds, image) in self._images.items():
-            replaced, cut = history.replaced(*life), self._course.cut(life)
-            if copies.outlived(image, replaced):
+        for index, stream, rounds, image in self._logged_stores():
+            if copies.outlived(image, track.replaced.get(stream)):
                 continue
-            ran = cut > life[1]
+            counted = track.streams[stream]
             logged[index].append(
-                Copy.logged(min(rounds, cut), image) if ran else Copy.of_disk(image)
+                Copy.logged(min(rounds, counted.stop), image) if counted else Copy.of_disk(image)
             )
-            if replaced is None and life in history.incarnations and life[1] < AFTER_THE_END:
+            if stream in track.final:
                 final[index] = image
         lost = {}
         for index, node in enumerate(nodes):
@@ -182,7 +210,11 @@ class RecordPass(Pass):
 
     def __init__(self, number: int, course: Course, out: Path | None) -> None:
         super().__init__(number, course)
+        if out is None:  # it then lays out no rows, and gives only marks and first lies
+            self._block = NEVER
+            self._rows = IslandRows(self._island, course.live, Tabled(course.rounds(number)))
         self.records = IslandRecords(lies=self._rows.lies, stores={} if out else self._stores)
+        self.records.keys = course.history.keys.of(self._island.name, self._island.nodes)
         self.needs_rows = out is not None
         self._out = out
         self._written = 0  # rounds
@@ -217,7 +249,7 @@ def record(
 
     def work(share: list[int]) -> list[tuple[IslandResult, IslandRecords]]:
         passes = [RecordPass(number, course, out) for number in share]
-        for _ in feed(passes, entries.by_round(course.segments(share[0])), NEVER):
+        for _ in feed(passes, entries.by_round(course.tracks[share[0]].segments), NEVER):
             pass
         if out is not None:
             taping.write(out, course, share, entries)
@@ -258,12 +290,12 @@ def summed_up(info: RunInfo, results: Sequence[IslandResult]) -> RunInfo:
 
 
 def shares(course: Course, numbers: Sequence[int], workers: int) -> list[list[int]]:
-    """These islands as tasks for so many workers. Those of one task have the same hosts."""
-    by_hosts = defaultdict(list)
+    """These islands as tasks for so many workers. Those of one task have the same track."""
+    by_track = defaultdict(list)
     for number in numbers:
-        by_hosts[course.hosts(number)].append(number)
+        by_track[course.tracks[number]].append(number)
     size = min(_MOST_ISLANDS, -(-len(numbers) // workers))
-    return [own[at : at + size] for own in by_hosts.values() for at in range(0, len(own), size)]
+    return [own[at : at + size] for own in by_track.values() for at in range(0, len(own), size)]
 
 
 def feed(passes: Sequence[Pass], entries: Iterable[log.LogEntry], settled: int) -> Iterator[None]:
@@ -287,6 +319,8 @@ def feed(passes: Sequence[Pass], entries: Iterable[log.LogEntry], settled: int) 
                 wanted[number].add(key, parcel)
             for number, index, image in segment.stores:
                 wanted[number].add_store(segment, index, image)
-        fed = joined([*fed, (key.host, key.incarnation, key.number, 1)])
+            for saved in segment.saved:
+                wanted[saved.island].add_saved(segment, saved)
+        fed = joined([*fed, (*key.id, key.number, 1)])
         for one in passes:
             one.fed = fed

@@ -16,14 +16,13 @@ from gridsieve.gathering.copies import Disk
 from gridsieve.gathering.course import Course, long_spikes
 from gridsieve.gathering.island import IslandResult, Pass, noted
 from gridsieve.gathering.measured import Measured
-from gridsieve.gathering.outlines import lacking
 from gridsieve.judge import blocks, measured
 from gridsieve.judge.case import Case, case_hits
 from gridsieve.judge.island import LOOK_AHEAD, IslandJudge
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.records.faults import DATAGRAMS, Fault
 from gridsieve.records.observations import Judged
-from gridsieve.records.segment import SegmentKey, to_spans
+from gridsieve.records.segment import SegmentKey, lacking, to_spans
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.assembly import IslandRows
 from gridsieve.runfolder.series import Batches, Span
@@ -94,7 +93,8 @@ class JudgePass(Pass):
             return None
         rows = self._rows.bookmark(self.judge.first_needed)
         self._ends = {key: end for key, end in self._ends.items() if end > rows.before.until}
-        stores = {SegmentKey(*life, image[0]) for (_, life), image in self._images.items()}
+        stores = {SegmentKey(*id, image[0]) for (_, id), image in self._images.items()}
+        stores.update(key for _, key, _ in self._saved)
         data = Checkpoint(
             taken=self.taken,
             fed=self.fed,
@@ -159,7 +159,7 @@ class JudgePass(Pass):
         moments += [at for hit in hits for at in (hit.start, hit.until)]
         moments += [at for fault in faults for at in (fault.start, fault.until)]
         changes = ((at, at) for at in (0, *moments, *self._rows.isolations))
-        return [*self._found_in, *self._course.unlogged(self.number), *changes]
+        return [*self._found_in, *self._track.unlogged(), *changes]
 
     def close(self, disks: Sequence[Disk]) -> IslandResult:
         result = super().close(disks)
@@ -178,7 +178,7 @@ class JudgePass(Pass):
         self.stale = self._reading() != origin.reading
         self.learn(self._course)
 
-    def _admit(self, key: SegmentKey, first: int, until: int) -> int:
+    def _admit(self, key: SegmentKey, first: int, until: int) -> range:
         self._ends[key] = max(until, self._ends.get(key, 0))
         return super()._admit(key, first, until)
 

@@ -8,14 +8,17 @@ from gridsieve.errors import SimulatorError
 from gridsieve.gathering import checkpoints
 from gridsieve.gathering.checkpoints import Checkpoint
 from gridsieve.gathering.folded import Folded
-from gridsieve.gathering.outlines import Outlines, joined, lacking
+from gridsieve.gathering.outlines import Outlines
 from gridsieve.records import log
+from gridsieve.records.info import FORMAT
 from gridsieve.records.segment import (
-    AFTER_THE_END,
     KeySpan,
     Segment,
     SegmentKey,
+    StreamId,
     from_spans,
+    joined,
+    lacking,
     to_spans,
 )
 
@@ -27,13 +30,11 @@ class Logs:
 
     def __init__(self, folder: Path, only: int | None = None) -> None:
         self.unseen: list[log.LogEntry] = []  # before the last update
-        self.lasts: dict[int, Segment] = {}  # by host, the outline of its last with rounds
-        self.filling: set[int] = set()  # hosts whose segments came out of order in the last update
+        self.reached: dict[StreamId, int] = {}  # rounds
         self._outlines = [Outlines()]  # to be united
-        self.legacy = False  # whether any segment is
+        self.is_old = False  # whether any segment is of an older format
         self._folded = Folded()
         self._spans: list[KeySpan] = []
-        self.files: dict[str, bytes] = {}  # every start has them, and they can be megabytes long
         self._folder, self._only = folder, only
         self._closed: set[str] = set()  # and read
         self._read: dict[Path, int] = defaultdict(int)  # bytes, up to the last intact frame's end
@@ -56,8 +57,7 @@ class Logs:
             self._outlines = [self._folded.give_back(self.outlines)]
         return self.outlines
 
-    def update(self) -> set[int]:
-        """Returns the hosts of the new segments."""
+    def update(self) -> None:
         self.unseen = []
         for path in log.files(self._folder, self._only, but=self._closed):
             known = set()
@@ -68,23 +68,16 @@ class Logs:
             intact = log.entries(path, self._read[path])
             if entries := [entry for entry in intact if entry.head.key not in known]:
                 self.unseen += entries
-                self.legacy |= any(entry.head.legacy for entry in entries)
+                self.is_old |= any(entry.head.format < FORMAT for entry in entries)
                 self._read[path] = entries[-1].offset + entries[-1].size
                 spans = to_spans(entry.head.key for entry in entries)
                 self._held[path] = joined([*self._held[path], *spans])
         found = {entry.head.key: entry for entry in reversed(self.unseen)}
         new = {key: found[key] for key in from_spans(lacking(to_spans(found), self._spans))}
-        firsts = {key.host: key for key in reversed(new)}.items()
-        self.filling = {
-            host
-            for host, key in firsts
-            if (key < self.lasts[host].key if host in self.lasts else key > SegmentKey(host, 0, 0))
-        }
         if new:
             self._outlines.append(Outlines.of(new.values(), self._note))
             self._spans = joined([*self._spans, *self._outlines[-1].spans])
             self._recent |= new
-        return {key.host for key in new}
 
     def locate(self, spans: list[KeySpan]) -> list[log.LogEntry]:
         """By their first rounds."""
@@ -113,12 +106,10 @@ class Logs:
         self._saved[number] = [one for one in self._saved[number] if one[0] != checkpoint.taken]
 
     def _note(self, outline: Segment) -> None:
-        if (key := outline.key).incarnation < AFTER_THE_END and key >= self.lasts.get(
-            key.host, outline
-        ).key:
-            self.lasts[key.host] = outline
+        id = outline.key.id
+        self.reached[id] = max(outline.rounds, self.reached.get(id, 0))
         if start := outline.start:
-            self.files, start.files = self.files or start.files, {}
+            start.files = {}  # they can be megabytes long
         for number, taken, _ in outline.checkpoints:
             (own := self._saved[number]).append((taken, outline.key))
             if len(own) > _MOST_CHECKPOINTS:

@@ -2,7 +2,7 @@
 
 Rows can only show that something is missing. A fault also needs a witness other than the
 controller: the log itself, the parent process, the monitor or the thread that syncs.
-docs/verify.md lists the kinds. Each cell is measured by itself, in its own rounds.
+docs/verify.md lists the kinds. Each island is measured by itself, in its own rounds.
 """
 
 from collections import defaultdict
@@ -10,28 +10,26 @@ from collections.abc import Iterator, Sequence
 from functools import cache, partial
 from typing import NamedTuple
 
-from gridsieve.gathering import losses
-from gridsieve.gathering.history import History
 from gridsieve.gathering.hits import Deliveries, Signals
-from gridsieve.gathering.silences import HEARTBEAT_ROUNDS, Silence
-from gridsieve.gathering.spans import Span, Spans
+from gridsieve.gathering.silences import Silence
 from gridsieve.gathering.witness import Witness, as_faults
 from gridsieve.records.faults import AFRESH, DATAGRAMS, Fault
+from gridsieve.records.history import HEARTBEAT_ROUNDS, UNJUDGED_ROUNDS, History, Life, Track
 from gridsieve.records.observations import (
     Afresh,
     FullSocket,
     NoRig,
+    Prolonged,
     Restarting,
     Undelivered,
     Unfinished,
 )
-from gridsieve.records.segment import Start
 from gridsieve.runfolder.series import Gaps
 from gridsieve.runfolder.tables import Hit
-from gridsieve.scenario.model import Island, Scenario
+from gridsieve.scenario.model import Island
 from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.spans import Span, Spans
 
-_UNTOLD_ROUNDS = HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 
 
@@ -44,65 +42,55 @@ class Measured(NamedTuple):
     hangs: list[Unfinished]
 
 
+class Witnesses:
+    """Of one track. Nodes and plants that have had the same lives share one."""
+
+    def __init__(self, track: Track) -> None:
+        self.rounds = track.rounds
+        lives: dict[str, list[Life]] = defaultdict(list)
+        for life in track.lives:
+            for name in (*life.host.nodes, *life.host.islands):
+                lives[name].append(life)
+        shared = cache(partial(Witness, rounds=track.rounds))
+        self.homes = {name: shared(tuple(own)) for name, own in lives.items()}
+
+
 def measure(
-    scenario: Scenario,
     history: History,
+    number: int,
+    witnesses: Witnesses,
     gaps: Gaps,
     scheduled: list[Hit],
-    numbers: Sequence[int] | None = None,
-    witnesses: dict[int, Witness] | None = None,
+    numbers: Sequence[int],
 ) -> Measured:
-    """Of the islands that have ``gaps``. ``scheduled`` are their hits, as the scenario has them.
-
-    ``numbers`` are those of their events, which saves a search of the whole fleet's.
-    ``witnesses`` keeps those of this history for the next call.
-    """
-    numbers = range(len(scenario.events)) if numbers is None else numbers
-    known = {} if witnesses is None else witnesses
-    found = Measured([], [], {}, [], [], [])
-    start = history.start or Start(engine="live")
-    islands = {island.name: island for island in scenario.islands if island.name in gaps.plant}
-    cells: dict[str, _Cell] = {}  # by island
-    for cell in start.cells or [start.cell_of(0)]:
-        names = {name for host in cell.hosts for name in start.hosts[host].islands}
-        if own := [island for name, island in islands.items() if name in names]:
-            for host in set(cell.hosts) - known.keys():
-                known[host] = Witness(host, history, scenario.round_ms)
-            hosts = [known[host] for host in cell.hosts]
-            cells |= dict.fromkeys(names, _Cell(scenario, history, gaps, hosts, own, numbers))
-    found.hits.extend(hit for hit in scheduled if cells[hit.node.rpartition("/")[0]].correct(hit))
-    for measured in dict.fromkeys(cells.values()):
-        measured.add_to(found)
+    """Of one island. ``scheduled`` are its hits as the scenario has them, of these events."""
+    island = _Island(history, number, witnesses, gaps, numbers)
+    found = Measured([hit for hit in scheduled if island.correct(hit)], [], {}, [], [], [])
+    island.add_to(found)
     return found
 
 
-class _Cell:
-    """Some islands of one cell."""
-
+class _Island:
     def __init__(
         self,
-        scenario: Scenario,
         history: History,
+        number: int,
+        witnesses: Witnesses,
         gaps: Gaps,
-        hosts: list[Witness],
-        islands: list[Island],
         numbers: Sequence[int],
     ) -> None:
-        assert history.start is not None
-        self._scenario, self._history, self._start = scenario, history, history.start
-        self._gaps, self._islands = gaps, islands
-        self._rounds = rounds = history.end(hosts[0].index)
+        self._scenario = scenario = history.scenario
+        self._gaps, self._island = gaps, (island := scenario.islands[number])
+        self._rounds = rounds = witnesses.rounds
         self._always = Spans([(0, rounds)])
-        self._hosts = [host.of(gaps) for host in hosts]
-        wanted = {name for island in islands for name in (island.name, *island.nodes)}
-        self._homes = {  # of each node, and of each island's plant
-            name: host
-            for host in self._hosts
-            for name in (*host.nodes, *self._start.hosts[host.index].islands)
-            if name in wanted
-        }
-        self._signals = Signals(scenario, numbers, self._hosts, self._homes, rounds)
-        self._deliveries = Deliveries(scenario, self._hosts, self._homes, history.agenda, rounds)
+        names = (*island.nodes, island.name)  # the last stands for its plant
+        own = {one: one.of(gaps) for one in dict.fromkeys(witnesses.homes[name] for name in names)}
+        self._homes = homes = {name: own[witnesses.homes[name]] for name in names}
+        self._hosts = hosts = list(own.values())
+        told = (one for host in hosts for one in host.seen[Prolonged] if one.island == number)
+        self._prolonged = {one.event: one for one in sorted(told, key=lambda one: one.round)}
+        self._signals = Signals(scenario, numbers, homes, self._prolonged, rounds)
+        self._deliveries = Deliveries(history, island, homes, self._prolonged, rounds)
         self._ordered: dict[str, list[tuple[int, int | None]]] = defaultdict(list)  # down, by node
         self._silence = cache(partial(_silence, rounds))  # a method would make a cycle
 
@@ -111,7 +99,8 @@ class _Cell:
         target = self._scenario.events[hit.event].kind.target
         if target != "process":
             return self._deliveries.correct(hit) and (
-                target != "malware" or self._may_have_run(hit)
+                target != "malware"
+                or self._homes[hit.node].may_have_run(hit.round, hit.until or self._rounds)
             )
         if happened := self._signals.correct(hit):
             self._ordered[hit.node].append((hit.round, hit.until))
@@ -121,25 +110,25 @@ class _Cell:
 
     def add_to(self, found: Measured) -> None:
         """Once all of its hits are corrected."""
-        homes = self._homes
         for host in self._hosts:
-            found.faults.extend(host.faults([n for n in host.nodes if n in homes], self._ordered))
-            found.full_sockets.extend(one for one in host.seen[FullSocket] if one.node in homes)
-            found.hangs.extend(one for one in host.hangs() if one.node in homes)
+            names = [name for name, home in self._homes.items() if home is host]
+            nodes = [name for name in names if name != self._island.name]
+            found.faults.extend(host.faults(nodes, self._ordered))
+            found.full_sockets.extend(one for one in host.seen[FullSocket] if one.node in names)
+            found.hangs.extend(one for one in host.hangs() if one.node in names)
         found.faults.extend([*self._silences(), *self._black_holes(), *self._deliveries.faults()])
         found.faults.extend(self._local_losses())
-        for island in self._islands:
-            self._add_missing_plant(island, found)
+        self._add_missing_plant(self._island, found)
         found.faults.extend(self._signals.faults())
         found.slow_starts.extend(self._slow_starts())
 
     def _silences(self) -> Iterator[Fault]:
-        for island in self._islands if len(self._hosts) > 1 else []:
-            for a, b in ((f"{island.name}/{a}", f"{island.name}/{b}") for a, b in island.links):
-                for node, peer in ((a, b), (b, a)):
-                    if self._homes[node] is not self._homes[peer]:
-                        spans = self._silence(self._homes[node], self._homes[peer]).spans
-                        yield from as_faults(spans, self._rounds, node, "silence", peer=peer)
+        island = self._island
+        for a, b in ((f"{island.name}/{a}", f"{island.name}/{b}") for a, b in island.links):
+            for node, peer in ((a, b), (b, a)):
+                if self._homes[node] is not self._homes[peer]:
+                    spans = self._silence(self._homes[node], self._homes[peer]).spans
+                    yield from as_faults(spans, self._rounds, node, "silence", peer=peer)
 
     def _black_holes(self) -> Iterator[Fault]:
         """Heartbeats are small and have their own port, so they may pass where others do not."""
@@ -153,9 +142,10 @@ class _Cell:
     def _local_losses(self) -> Iterator[Fault]:
         """The end of a host's rounds leaves the last datagrams unjudged, and so ends no silence."""
         told: dict[tuple[str, str], list[Span]] = defaultdict(list)
-        for one in (one for host in self._hosts for one in host.seen[Undelivered]):
-            if one.node in self._homes:
-                told[one.node, one.sender].append(one.span)
+        for host in self._hosts:
+            for one in host.seen[Undelivered]:
+                if self._homes.get(one.node) is host:
+                    told[one.node, one.sender].append(one.span)
         for (node, peer), own in sorted(told.items()):
             if (until := max(until for _, until in own)) >= self._rounds - TIMELY_ROUNDS:
                 own.append((until, self._rounds))
@@ -195,7 +185,7 @@ class _Cell:
             return unheard, old
         causes = self._without_rig(plant)
         for one in (host, plant):
-            causes |= one.stalled | (self._always - one.logged).widened(_UNTOLD_ROUNDS, 0)
+            causes |= one.stalled | (self._always - one.logged).widened(UNJUDGED_ROUNDS, 0)
         if host is not plant:
             causes |= self._silence(host, plant).suspect
         witnessed = Spans(map(_with_catching_up, causes & self._always))
@@ -207,16 +197,6 @@ class _Cell:
         return [
             one for one in starts if one.round in Spans(self._homes[one.node].unexplained[one.node])
         ]
-
-    def _may_have_run(self, hit: Hit) -> bool:
-        """Whether its host logged any of its rounds, or another may have heard that host then."""
-        host, span = self._homes[hit.node], (hit.round, hit.until or self._rounds)
-        if host.logged.within(*span) or not (peers := self._start.peers(host.index)):
-            return True
-        heard = losses.heard_elsewhere(host.index, self._history)
-        for peer in (one for one in self._hosts if one.index in peers):
-            heard |= peer.logged.widened(0, -_UNTOLD_ROUNDS) - peer.missed(host.index)
-        return bool((heard.widened(0, TIMELY_ROUNDS) & self._always).within(*span))
 
 
 def _is_start(host: Witness, span: Span) -> bool:
@@ -235,4 +215,4 @@ def _silence(rounds: int, near: Witness, far: Witness) -> Silence:
     always, judged = Spans([(0, rounds)]), Spans([(0, rounds - HEARTBEAT_ROUNDS)])
     judged -= (always - near.listening).widened(HEARTBEAT_ROUNDS, 0)
     judged -= (always - far.beating).widened(1, 0)
-    return Silence(near.missed(far.index), judged, rounds)
+    return Silence(near.missed(far), judged, rounds)

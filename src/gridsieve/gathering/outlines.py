@@ -1,22 +1,27 @@
 """Which segments there are, and what they say beside their rows.
 
-Most segments say only how far their host had got, which the next one says too. Leaving those out
+Most segments say only how far their stream had got, which the next one says too. Leaving those out
 makes this grow with what happens in a run, and not with its length.
 """
 
 import itertools
 from collections.abc import Callable, Iterable, Iterator
-from copy import copy
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gridsieve.records.info import PublicKeys
 from gridsieve.records.log import Index, LogEntry
-from gridsieve.records.segment import KeySpan, Segment, SegmentKey, Start, from_spans, to_spans
+from gridsieve.records.segment import (
+    KeySpan,
+    Segment,
+    SegmentKey,
+    Start,
+    from_spans,
+    joined,
+    to_spans,
+)
 from gridsieve.records.superseded import superseded
-
-# Each segment has the newest of these.
-_REPEATED = ("rounds", "written", "heard", "cpu_seconds", "snapshot_rounds", "backed_up")
 
 
 class Outlines(Struct, frozen=True):
@@ -52,22 +57,20 @@ class Outlines(Struct, frozen=True):
         run = next((part.run for part in parts if part.run), "")
         return cls(run, spans, _telling(spans, (found[key] for key in sorted(found))))
 
-    def within(self, spans: list[KeySpan]) -> "Outlines":
-        """These of its spans, with all by which they have grown."""
-        own = [span for span in self.spans if lacking([span], spans) != [span]]
-        bounds = [(SegmentKey(*span[:3]), SegmentKey(*span[:2], sum(span[2:]))) for span in own]
-        telling = [one for a, b in bounds for one in self.telling if a <= one.key < b]
-        return Outlines(self.run, own, telling)
+    @property
+    def start(self) -> Start | None:
+        """Any one. All have the same engine and mark."""
+        return next((one.start for one in self.telling if one.start and not one.key.seat), None)
 
-    def with_fleet(self, of: Start) -> "Outlines":
-        """Each start gets, from this one, the parts that grow with the fleet."""
-        telling = [
-            replace(one, start=replace(one.start, hosts=of.hosts, cells=of.cells, mark=of.mark))
-            if one.start
-            else one
-            for one in self.telling
-        ]
-        return replace(self, telling=telling)
+    @property
+    def files(self) -> dict[str, bytes]:
+        return next((one.start.files for one in self.telling if one.start and one.start.files), {})
+
+    def keys(self) -> PublicKeys:
+        keys = PublicKeys()
+        for start in (one.start for one in self.telling if one.start):
+            keys.fill(start.keys)
+        return keys
 
     @property
     def firsts(self) -> set[SegmentKey]:
@@ -75,32 +78,8 @@ class Outlines(Struct, frozen=True):
         return _firsts(self.spans)
 
 
-def lacking(wanted: Iterable[KeySpan], held: Iterable[KeySpan]) -> list[KeySpan]:
-    """What is wanted, and not held."""
-    found: list[KeySpan] = []
-    held = sorted(held)
-    for host, incarnation, first, count in wanted:
-        end = first + count
-        for _, _, start, length in (one for one in held if one[:2] == (host, incarnation)):
-            found.append((host, incarnation, first, min(start, end) - first))
-            first = max(first, start + length)
-        found.append((host, incarnation, first, end - first))
-    return [span for span in found if span[3] > 0]
-
-
 def _firsts(spans: list[KeySpan]) -> set[SegmentKey]:
     return {SegmentKey(*span[:3]) for span in spans}
-
-
-def joined(spans: Iterable[KeySpan]) -> list[KeySpan]:
-    found: list[KeySpan] = []
-    for host, incarnation, first, count in sorted(spans):
-        end = first + count
-        if found and found[-1][:2] == (host, incarnation) and first <= sum(found[-1][2:]):
-            _, _, first, before = found.pop()
-            end = max(end, first + before)
-        found.append((host, incarnation, first, end - first))
-    return found
 
 
 def _telling(spans: list[KeySpan], outlines: Iterable[Segment]) -> list[Segment]:
@@ -139,21 +118,15 @@ def _without_repeats(firsts: set[SegmentKey], outlines: Iterable[Segment]) -> li
     for one in outlines:
         if kept and firsts.isdisjoint((kept[-1].key, one.key)) and _adds_nothing(kept[-1], one):
             kept.pop()
-        if kept and kept[-1].written and one.written and one.key not in firsts:
-            kept[-1] = copy(kept[-1])
-            kept[-1].written = b""  # 8 bytes for each store, of which only the newest count
         kept.append(one)
     return kept
 
 
 def _adds_nothing(one: Segment, later: Segment) -> bool:
     """An older log dates a failure by the segment before it."""
-    if one.observations:
-        return False
-    newest = {name: getattr(one, name) for name in _REPEATED}
     return (
-        one == Segment(one.key, **newest)
-        and all(getattr(later, name) or not value for name, value in newest.items())
+        one == Segment(one.key, one.rounds, helped=one.helped, cpu_seconds=one.cpu_seconds)
+        and one.helped.keys() <= later.helped.keys()
         and one.rounds <= later.rounds
         and one.cpu_seconds <= later.cpu_seconds
         and not later.failures

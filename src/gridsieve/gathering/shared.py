@@ -5,10 +5,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from gridsieve import scenario as scenarios
-from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import IslandRecords, IslandResult
 from gridsieve.judge.hosts import copied_nodes
-from gridsieve.records.info import RunInfo
+from gridsieve.records.info import PublicKeys, RunInfo
 from gridsieve.runfolder import manifest, names, tables
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
@@ -29,26 +28,28 @@ def planned(files: Mapping[str, bytes]) -> Scenario:
 
 def write(
     out: Path,
-    course: Course,
+    planned: Scenario,
+    scenario: Scenario,
     info: RunInfo,
     results: list[IslandResult],
     islands: Mapping[int, IslandRecords],
 ) -> None:
     """All the rest, after ``write_scenario``."""
-    records = islands.values()
-    if course.scenario is not course.planned:
-        text = scenarios.dumps(course.scenario)
-        folders.replace(out / "scenario.toml", text.encode(), sync=False)
+    records, keys = islands.values(), PublicKeys()
+    if scenario is not planned:
+        folders.replace(out / "scenario.toml", scenarios.dumps(scenario).encode(), sync=False)
     tables.write(
         out,
-        course.scenario,
+        scenario,
         [batch for one in records for batch in one.verdicts],
         [batch for one in records for batch in one.left_out],
         {lie: stages for one in records for lie, stages in one.lies.items()},
         sorted((hit for one in results for hit in one.measured.hits), key=lambda hit: hit.event),
         [fault for one in results for fault in one.measured.faults],
     )
-    course.history.keys.save(out, sync=False)
+    for one in records:
+        keys.fill(one.keys)
+    keys.save(out, sync=False)
     copied = (f"state/{node}/store" for node in sorted(copied_nodes(info)))
     info.stores = {name: manifest.digest_of(out / name) for name in copied if (out / name).exists()}
     info.stores |= sorted(lost for one in results for lost in one.lost_stores.items())

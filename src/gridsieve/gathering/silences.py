@@ -3,11 +3,11 @@
 from bisect import bisect_right
 from itertools import accumulate
 
-from gridsieve.gathering.spans import Span, Spans
+from gridsieve.records.history import HEARTBEAT_ROUNDS
 from gridsieve.runfolder.blackholes import LOSS_WINDOW, MOST_LOST
 from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.spans import Span, Spans
 
-HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - HEARTBEAT_ROUNDS
 

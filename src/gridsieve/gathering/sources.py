@@ -7,63 +7,76 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
-from zlib import crc32
 
 import msgspec
 
 from gridsieve.errors import InputError
-from gridsieve.gathering import copies, draft
+from gridsieve.gathering import copies, draft, history
 from gridsieve.gathering.copies import Disk
-from gridsieve.gathering.history import History
-from gridsieve.gathering.outlines import Outlines, lacking
+from gridsieve.gathering.outlines import Outlines
 from gridsieve.legacy.folders import is_format_1
-from gridsieve.records import log, orders
+from gridsieve.legacy.hostlogs.run import OldRun
+from gridsieve.records import log
 from gridsieve.records.faults import LOSSY_DISKS
-from gridsieve.records.info import Gone, PublicKeys, RunInfo, saved_info
+from gridsieve.records.history import History
+from gridsieve.records.info import FORMAT, PublicKeys, RunInfo, saved_info
 from gridsieve.records.mark import Mark, difference
+from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
-from gridsieve.records.segment import AFTER_THE_END, SegmentKey
+from gridsieve.records.segment import lacking
 from gridsieve.runfolder import manifest, names
-from gridsieve.scenario.model import Event
+from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system import folders
-
-PART_FILE = Path(FOLDER, names.PART)
-_CHECKSUM = b',"part_crc32":'
 
 
 class Sources:
-    """The folders of one run, and the outlines of their logs. The first is the one to finish."""
+    """The folders of one run, and what their logs hold. The first is the one to finish."""
 
-    def __init__(self, places: list[Path], mark: Mark, outlines: Outlines) -> None:
-        self.folders, self.mark, self.outlines = places, mark, outlines
-        self.gathered = list(filter(None, map(saved_info, (places[0], *draft.waiting(places[0])))))
-        self.saved = [copy.injected for one in places for copy in orders.read(one, mark.run)]
-        self.history = History(outlines, self.gathered, self.saved)
+    def __init__(self, places: list[Path], mark: Mark, entries: log.Index) -> None:
+        self.folders, self.mark, self.outlines = places, mark, Outlines.of_all(entries)
+        self.ledgers = {folder: read_ledger(folder) for folder in places}
+        self.ledger = max(self.ledgers.values(), key=len)
+        gathered = list(filter(None, map(saved_info, (places[0], *draft.waiting(places[0])))))
+        told = self.outlines.start or next(iter(gathered), None)
+        self.engine = told.engine if told else "live"
+        is_old = entries.format < FORMAT and self.engine == "live"
+        self.old = OldRun(entries, places, gathered) if is_old else None
+
+    def history(self, planned: Scenario, announced: RunInfo | None = None) -> History:
+        """``announced`` is the folder's ``run.json``, if that is intact."""
+        if self.old:
+            return self.old.history(planned, announced)
+        return history.read(self.outlines, self.ledger, planned, self.engine)
 
     def disks(self, events: Sequence[Event]) -> list[Disk]:
         return [self.disk(folder, events) for folder in self.folders]
 
     def disk(self, folder: Path, events: Sequence[Event] = ()) -> Disk:
-        info, start = saved_info(folder) or RunInfo(engine="unknown"), self.history.start
-        active = {span[0] for span in lacking(self.outlines.spans, info.segments)}
-        if not info.segments:  # it is complete, or 0.2.0 gathered it
-            lives = self.history.incarnations.values()
-            active = {life.host for life in lives if info.rounds_run < life.rounds < AFTER_THE_END}
-        hosts = enumerate(start.hosts if start else [])
-        homes = {node: number for number, host in hosts for node in host.nodes}
-        ran_on = {node for node, host in homes.items() if host in active}
-        successors = self.history.successors
-        replaced = {
-            node: successors[life]
-            for node, first in last_starts(folder).items()
-            if (life := (homes.get(node, -1), first)) in successors
-        }
+        info = saved_info(folder) or RunInfo(engine="unknown")
+        ran_on, replaced = set[str](), self._taken_over()
+        if self.old:
+            ran_on, replaced = self.old.ran_on(info), self.old.replaced(folder)
+        elif info.segments and lacking(self.outlines.spans, info.segments):
+            ran_on = {node for host in info.hosts for node in host.nodes}
         least = min((cell.rounds_run for cell in info.cells), default=info.rounds_run)
-        since = range(least, self.history.rounds + 1)
+        since = range(least, max((one.rounds for one in self.outlines.telling), default=0) + 1)
         lossy = (one for one in events if one.do == "crash" and one.disk in LOSSY_DISKS)
         wiped = {node for one in lossy if one.until and one.until in since for node in one.nodes}
         digests = manifest.as_sealed(folder)
         return Disk(folder, self.mark, digests, least, ran_on, replaced, wiped)
+
+    def _taken_over(self) -> dict[str, int]:
+        """By node, where its last epoch began. Another host's store that ran past that is void."""
+        if len({writer.name for writer in self.ledger.writers.values()}) < 2:
+            return {}
+        starts = (one.start for one in self.outlines.telling if one.start)
+        later = (one for one in starts if any(one.epochs.values()))
+        return {
+            node: start.first_round
+            for start in sorted(later, key=lambda one: one.first_round)
+            for host in start.hosts
+            for node in host.nodes
+        }
 
 
 def mark_of(folder: Path) -> Mark | None:
@@ -79,6 +92,8 @@ def mark_of(folder: Path) -> Mark | None:
         found = Mark(run=entry.head.run.hex())
         if start := entry.outline().start:
             return start.mark or found
+    if found is None and (ledger := read_ledger(folder)).entries:  # a helper's has no log
+        return Mark(run=log.run_id(ledger.start.author).hex())
     return found
 
 
@@ -88,54 +103,6 @@ def saved_keys(folder: Path) -> PublicKeys:
     return PublicKeys()
 
 
-class _Part(msgspec.Struct):
-    """What a gathering needs of a host's ``part.json``."""
-
-    nodes: dict[str, tuple[int, int]]
-    incarnation: int
-
-
-def with_checksum(part: bytes) -> bytes:
-    """The content of a ``part.json``, from a JSON object."""
-    return part[:-1] + _CHECKSUM + b"%d}" % crc32(part)
-
-
-def read_part(folder: Path) -> bytes:
-    """Raises ``ValueError`` if it fails its checksum. Those of older releases have none."""
-    content = (folder / PART_FILE).read_bytes()
-    part, checked, _ = content.rpartition(_CHECKSUM)
-    if checked and with_checksum(part + b"}") != content:
-        raise ValueError("it fails its checksum")
-    return content
-
-
-def last_starts(folder: Path) -> dict[str, int]:
-    """For each node that ran in this folder, the first round of the start that it last ran in."""
-    with suppress(OSError, ValueError):
-        part = msgspec.json.decode(read_part(folder), type=_Part)
-        return dict.fromkeys(part.nodes, part.incarnation)
-    return {}
-
-
-def lost_restarts(found: Sources) -> list[Gone]:
-    """Those that a disk, the stores that it offered or an earlier gathering tell of, and no log."""
-    start = found.history.start
-    if start is None or start.mark is None:  # older releases did not note a disk's last start
-        return []
-    homes = {node: number for number, host in enumerate(start.hosts) for node in host.nodes}
-    logged = found.outlines.firsts
-    told = {(key.host, key.incarnation % AFTER_THE_END) for key in logged}
-    for folder in found.folders:
-        told |= {(homes[node], at) for node, at in last_starts(folder).items() if node in homes}
-        if info := saved_info(folder):
-            told |= {(span.host, span.round) for span in info.gone if span.restart}
-    return [
-        Gone(host, first, first + 1, last_moments=False, restart=True)
-        for host, first in sorted(told)
-        if first and host < len(start.hosts) and SegmentKey(host, first, 0) not in logged
-    ]
-
-
 def find(folder: Path, parts: Sequence[Path]) -> tuple[Sources, log.Index]:
     """All that these folders, and the hosts' folders in them, hold of one run."""
     places, mark = locate(folder, parts)
@@ -143,7 +110,7 @@ def find(folder: Path, parts: Sequence[Path]) -> tuple[Sources, log.Index]:
     for entry in islice(entries.values(), 1):  # all are of one run
         if mark.run and entry.head.run.hex() != mark.run:
             raise InputError(f"{entry.path}: this is a log of another run than its folder's")
-    found = Sources(places, mark, Outlines.of_all(entries))
+    found = Sources(places, mark, entries)
     check(found)
     return found, entries
 
@@ -243,7 +210,11 @@ def _require_room(folder: Path, held: set[str]) -> None:
 
 def _is_of_these_logs(folder: Path, found: Sources) -> bool:
     """A live run's keys are its own, whereas its scenario is rewritten as it was run."""
-    ours, theirs, start = saved_keys(folder).nodes, found.history.keys.nodes, found.history.start
+    ours, theirs, start = (
+        saved_keys(folder).nodes,
+        found.outlines.keys().nodes,
+        found.outlines.start,
+    )
     alike = [key == theirs[node] for node, key in ours.items() if node in theirs]
     if is_format_1(folder):
         return False
@@ -254,7 +225,7 @@ def _is_of_these_logs(folder: Path, found: Sources) -> bool:
 
 def _scenario_text(found: Sources) -> bytes | None:
     copies = (path for up in found.folders[1:] if (path := up / "scenario.toml").is_file())
-    return found.history.files.get("scenario.toml") or next(map(Path.read_bytes, copies), None)
+    return found.outlines.files.get("scenario.toml") or next(map(Path.read_bytes, copies), None)
 
 
 def _no_run(folder: Path, cause: str) -> InputError:

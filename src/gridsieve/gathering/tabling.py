@@ -78,18 +78,17 @@ def _write_span(
                 last = stop == course.rounds(number)
                 tables[number].write(own.taken, own.take(stop, last=last))
 
-    reach = {key: 0 for key in from_spans(course.segments(numbers[0])) if key in due}
+    reach = {key: 0 for key in from_spans(course.tracks[numbers[0]].segments) if key in due}
     for key in sorted(reach, key=lambda key: (due[key].head.first_round, key)):
         write_before(due[key].head.first_round)
         segment, parcels = log.parcels(due[key].frame(), rows)
         course.require_rows(segment, due[key].path)
         for number, first, end in segment.thinned:
             rows[number].thinned.add((first, end))
-        cut = course.cut(life := (key.host, key.incarnation))
         for number, parcel in parcels.items():
             parcel.lines = []  # those stay in the log
-            course.renumber(life, number, parcel)
-            rows[number].add(key, parcel, cut)
+            course.history.renumber(key.id, number, parcel)
+            rows[number].add(key, parcel, course.counted(number, key.id))
             reach[key] = max(reach[key], rows[number].until(parcel))
     write_before(NEVER)
     made = Published(done.run, until, {number: own.tabled for number, own in rows.items()})
@@ -111,7 +110,9 @@ def _strip(
 
     paths = sorted({entries[key].path for key in keys}.intersection(log.files(folder)))
     for moved in pools.each(
-        lambda path: log.replace(path, map(stripped, log.entries(path))), paths, workers
+        lambda path: log.replace(path, map(stripped, log.entries(path, receipts=True))),
+        paths,
+        workers,
     ):
         for one in moved:
             if entries[one.head.key].path == one.path:

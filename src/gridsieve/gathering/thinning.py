@@ -1,7 +1,7 @@
 """Keep a run's records within its budget of disk, by giving up rounds in which nothing happened.
 
 An island's judge orders that with a ``Thinned``, which goes into the log behind the rows that it
-names. Whoever holds a copy of that log then rewrites its own files, so a backup shrinks too.
+names. Once that is confirmed, it rewrites the files in its own folder. The store follows those.
 """
 
 from collections import Counter, defaultdict
@@ -14,7 +14,7 @@ from gridsieve.records import bulk, log
 from gridsieve.records.layouts import is_bulky
 from gridsieve.records.observations import Note, Thinned
 from gridsieve.records.raw import ROW_SIZE, first_round, plant_size
-from gridsieve.records.segment import PLANT, Rows, Segment
+from gridsieve.records.segment import PLANT, Rows, Segment, StreamId
 from gridsieve.runfolder import sizes
 from gridsieve.runfolder.series import Span
 from gridsieve.scenario.model import Scenario
@@ -25,7 +25,7 @@ _LEAST_ROUNDS, _MOST_ROUNDS = 256, 4096  # that are given up at once
 _HIGH_SHARE, _LOW_SHARE = 0.55, 0.45
 _PASSED = (
     "round {}: the records have passed their budget of disk, "
-    "as too few rounds are judged, backed up and uneventful"
+    "as too few rounds are judged and uneventful"
 )
 
 
@@ -43,32 +43,29 @@ class Thinner:
     def __init__(self, scenario: Scenario) -> None:
         self._ordered: dict[int, int] = defaultdict(int)  # by island, up to which round
         self._scenario = scenario
-        self._bytes = Counter[int]()  # by host
-        self._rounds: dict[Path, dict[int, Span]] = defaultdict(dict)  # its frames', by host
+        self._bytes = Counter[StreamId]()
+        self._rounds: dict[Path, dict[StreamId, Span]] = defaultdict(dict)  # of its frames
         self._warned = False
-        self._known: set[Thinned] = set()
+        self._known: dict[Thinned, StreamId] = {}  # each with the stream that has logged it
         self._awaited: set[Thinned] = set()  # ordered, and not yet in the log
         self._due: dict[Path, list[Thinned]] = defaultdict(list)
 
     def see(self, entry: log.LogEntry) -> None:
-        host, first = entry.head.key.host, entry.head.first_round
-        self._bytes[host] += entry.size
-        low, high = self._rounds[entry.path].get(host, (first, first))
-        self._rounds[entry.path][host] = min(low, first), max(high, entry.outline().rounds)
+        stream, first = entry.head.key.id, entry.head.first_round
+        self._bytes[stream] += entry.size
+        low, high = self._rounds[entry.path].get(stream, (first, first))
+        self._rounds[entry.path][stream] = min(low, first), max(high, entry.outline().rounds)
 
-    def order(
-        self, hosts: Iterable[int], controllers: int, passes: Mapping[int, JudgePass]
-    ) -> list[Thinned]:
-        """If the logs of hosts with so many are too large, what these islands can spare first.
-
-        These hosts' other islands have other judges, which see to their part.
-        """
+    def order(self, streams: Iterable[StreamId], passes: Mapping[int, JudgePass]) -> list[Thinned]:
+        """If these islands' streams are too large, what they can spare first."""
         islands = self._scenario.islands
-        nodes = sum(islands[at].size for at in passes)
+        controllers = sum(islands[at].size for at in passes)
         budget = sizes.budget_bytes(self._scenario, controllers) - controllers * sizes.STORE_BYTES
-        if self._awaited or (held := self._held(hosts)) < _HIGH_SHARE * budget:
+        if (held := self._held(streams)) < _HIGH_SHARE * budget:
             return []
-        excess_bytes = (held - _LOW_SHARE * budget) * nodes / controllers
+        if any(one.island in passes for one in self._awaited):
+            return []
+        excess_bytes = held - _LOW_SHARE * budget
         pieces = sorted(
             (start, number, min(start + _MOST_ROUNDS, until))
             for number, one in passes.items()
@@ -81,15 +78,19 @@ class Thinner:
                 break
             firsts[number, until], self._ordered[number] = firsts.pop((number, start), start), until
             excess_bytes -= (until - start) * islands[number].size * sizes.LOG_BYTES
-        orders = [Thinned(first, until, number) for (number, until), first in firsts.items()]
+        orders = [
+            Thinned(first, until, number, passes[number].saved_round)
+            for (number, until), first in firsts.items()
+        ]
         self._awaited.update(orders)
         return orders
 
-    def warning(self, hosts: Iterable[int], controllers: int, round: int) -> list[Note]:
-        """Once, if thinning has not kept those logs within their budget."""
-        if self._warned or self._held(hosts) <= sizes.budget_bytes(self._scenario, controllers):
+    def warning(self, streams: Iterable[StreamId], passes: Mapping[int, JudgePass]) -> list[Note]:
+        """Once, if thinning has not kept those streams within their budget."""
+        controllers = sum(self._scenario.islands[at].size for at in passes)
+        if self._warned or self._held(streams) <= sizes.budget_bytes(self._scenario, controllers):
             return []
-        self._warned = True
+        self._warned, round = True, max(one.reach for one in passes.values())
         return [Note(round, _PASSED.format(round))]
 
     def obey(self, outlines: Iterable[Segment]) -> Iterator[None]:
@@ -97,22 +98,22 @@ class Thinner:
         for segment in outlines:
             for order in segment.observations:
                 if isinstance(order, Thinned) and order not in self._known:
-                    self._learn(order)
+                    self._learn(order, segment.key.id)
         for path in sorted(filter(log.is_closed, self._due)):
-            frames, saved = [], Counter[int]()
-            for entry in log.entries(path):
+            frames, saved = [], Counter[StreamId]()
+            for entry in log.entries(path, receipts=True):
                 frames.append(self._thinned(entry, self._due[path]))
-                saved[entry.head.key.host] += entry.size - len(frames[-1])
+                saved[entry.head.key.id] += entry.size - len(frames[-1])
                 yield
             log.replace(path, frames)
             self._bytes.subtract(saved)
             del self._due[path]
 
-    def _held(self, hosts: Iterable[int]) -> int:
-        return sum(self._bytes[host] for host in hosts)
+    def _held(self, streams: Iterable[StreamId]) -> int:
+        return sum(self._bytes[id] for id in streams)
 
-    def _learn(self, order: Thinned) -> None:
-        self._known.add(order)
+    def _learn(self, order: Thinned, stream: StreamId) -> None:
+        self._known[order] = stream
         self._awaited.discard(order)
         self._ordered[order.island] = max(self._ordered[order.island], order.until)
         for path, own in self._rounds.items():
@@ -120,17 +121,23 @@ class Thinner:
                 self._due[path].append(order)
 
     def _thinned(self, entry: log.LogEntry, orders: list[Thinned]) -> bytes:
+        if entry.head.is_receipt:
+            return entry.frame()
         head, end = entry.head, entry.outline().rounds
-        spans = [
-            (one.island, one.round, one.until)
+        due = [
+            one
             for one in orders
             if one.island in head.islands and head.first_round < one.until and one.round < end
         ]
-        change = partial(bulk.changed, partial(self._thin, spans))
-        return log.with_bulk(entry.frame(), change) if spans else entry.frame()
+        own = (one for one in due if self._known[one] == head.key.id)  # each span keeps its last
+        outdated = {one.island for one in own if end < one.saved_round}
+        change = partial(bulk.changed, partial(self._thin, due, outdated))
+        return log.with_bulk(entry.frame(), change) if due else entry.frame()
 
-    def _thin(self, spans: list[tuple[int, int, int]], segment: Segment) -> None:
-        """Marks, first lies and stores stay."""
+    def _thin(self, orders: list[Thinned], outdated: set[int], segment: Segment) -> None:
+        """Marks and first lies stay, and so do the stores unless a checkpoint has followed."""
+        spans = [(one.island, one.round, one.until) for one in orders]
+        segment.saved = [one for one in segment.saved if one.island not in outdated]
         segment.thinned = sorted({*segment.thinned, *spans})
         rows, notes = defaultdict(list), defaultdict(list)
         for piece in segment.rows:

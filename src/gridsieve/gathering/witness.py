@@ -1,21 +1,16 @@
-"""What one host's log says of it: when it ran, and why a controller's rows are missing.
+"""What the logs say of a node's machines: when they ran, and why its rows are missing.
 
 Only a recorded stop, kill or frozen host accounts for a gap. So a gap is settled when it ends.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from copy import copy
-from operator import lt
 from typing import NamedTuple
 
-import numpy as np
-
-from gridsieve.gathering import losses
-from gridsieve.gathering.history import History, Incarnation
-from gridsieve.gathering.spans import Span, Spans
 from gridsieve.records.faults import ENDED, FROZEN, LATE_START, Fault, FaultKind
+from gridsieve.records.history import Life
 from gridsieve.records.observations import (
     SLOW_SYNC_ROUNDS,
     ByKind,
@@ -24,18 +19,16 @@ from gridsieve.records.observations import (
     Finished,
     Killed,
     LateStart,
-    MissedBeats,
     MonitorGap,
-    Resumed,
     SlowSync,
     Stopped,
     StoreFound,
     Turn,
     Unfinished,
 )
-from gridsieve.records.segment import DATES
 from gridsieve.runfolder.series import Gaps
-from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
+from gridsieve.system.spans import Span, Spans
 
 
 class _Pause(NamedTuple):
@@ -47,15 +40,11 @@ class _Pause(NamedTuple):
 
 
 class Witness:
-    def __init__(self, index: int, history: History, round_ms: float) -> None:
-        assert history.start is not None
-        self.index, self.nodes = index, history.start.hosts[index].nodes
-        own = (one for one in history.incarnations.values() if one.host == index)
-        self._lives = lives = [one for one in own if one.is_a_start]
-        self.gone = list(losses.gone_of(index, history, round_ms))
-        self._late = [one for one in history.late.values() if one.host == index]
+    def __init__(self, lives: Sequence[Life], rounds: int) -> None:
+        """``lives`` have run the same node or plant, one after another."""
+        self.lives, self._rounds = lives, rounds
+        self.gone = [span for life in lives for span in life.gone]
         self._gaps = Gaps()
-        self._rounds = history.end(index)
         self.seen = ByKind(seen for life in lives for seen in life.observations)
         self.unexplained: dict[str, list[Span]] = defaultdict(list)  # gaps, by node
         self._stops: dict[str, list[_Pause]] = defaultdict(list)  # by process
@@ -68,13 +57,14 @@ class Witness:
         self.firsts = {life.first_round for life in lives}
         holes = Spans(hole for life in lives for hole in life.holes)
         lived = Spans((own.first_round, own.rounds) for own in lives)
-        self.logged = lived.within(0, self._rounds) - holes
+        self.logged = lived.within(0, rounds) - holes
         absences = [seen.span for seen in self.seen[MonitorGap]]
         self.beating = self.logged - Spans(absences)
         overflows = (span for span in absences if span[1] - span[0] > TIMELY_ROUNDS)
         self.listening = self.logged - Spans(overflows)  # a socket keeps a few rounds
         self._freezes = [one for one in self._read_freezes() if _could_matter(one)]
-        others = (stop for name in self._stops.keys() - self.nodes for stop in self._stops[name])
+        nodes = {node for life in lives for node in life.host.nodes}
+        others = (stop for name in self._stops.keys() - nodes for stop in self._stops[name])
         self.stalled = Spans(one[:2] for one in (*self._freezes, *others))  # plants or monitor
 
     def of(self, gaps: Gaps) -> "Witness":
@@ -83,7 +73,7 @@ class Witness:
         own._gaps, own.unexplained = gaps, defaultdict(list)
         return own
 
-    def _read_stops(self, life: Incarnation) -> None:
+    def _read_stops(self, life: Life) -> None:
         stopped: dict[str, int] = {}
         for seen in life.observations:
             if isinstance(seen, Stopped):
@@ -105,16 +95,29 @@ class Witness:
         ended = {Unfinished(one.round, one.node) for one in self.seen[Finished]}
         return [one for one in dict.fromkeys(self.seen[Unfinished]) if one not in ended]
 
-    def missed(self, sender: int) -> Spans:
-        """The rounds whose heartbeat from that host did not come in time."""
-        return Spans(one.span for one in self.seen[MissedBeats] if one.peer == sender)
+    def missed(self, sender: "Witness") -> Spans:
+        """The rounds whose heartbeat from that one's machine did not come in time."""
+        seats = {life.cell: life.seat for life in sender.lives}
+        own = (life for life in self.lives if seats.get(life.cell, life.seat) != life.seat)
+        return Spans(span for life in own for span in life.missed(seats[life.cell]))
+
+    def may_have_run(self, first: int, until: int) -> bool:
+        """Whether it logged any of these rounds, or another machine may have heard it then."""
+        if self.logged.within(first, until):
+            return True
+        later = (life for life in self.lives if (life.successor or NEVER) > first)
+        due = [life for life in later if life is self.lives[0] or life.first_round < until]
+        if any(life.heard is None for life in due):
+            return True
+        heard = Spans(span for life in due for span in life.heard or ())
+        return bool(heard.widened(0, TIMELY_ROUNDS).within(first, until))
 
     def faults(
         self, nodes: list[str], ordered: dict[str, list[tuple[int, int | None]]]
     ) -> Iterator[Fault]:
         """``ordered`` has the rounds in which events had each node crashed or paused."""
         rounds, killed = self._rounds, defaultdict(list)
-        for life in self._lives:
+        for life in self.lives:
             for seen in self._at_start[life.first_round][Killed]:
                 node, at = seen.node, max(seen.round, life.first_round)
                 back = min((first for first in self.firsts if first > at), default=None)
@@ -160,11 +163,12 @@ class Witness:
         Verdicts are logged only as they change, so the same goes from a life's first hole on.
         """
         logged, hole = 0, None
-        for before, life in zip([None, *self._lives], self._lives, strict=False):
+        for life in self.lives:
             if life.first_round > 0:
                 start = self._after_last_row(node, logged, life.first_round)
                 own = self._at_start[life.first_round]
-                found = self._disk(node, before, own)
+                disks = ["old"] if node in life.old_disks else [one.disk for one in own[DiskFound]]
+                found = [f"disk={disk}" for disk in dict.fromkeys(disks)]
                 found += [_held(seen) for seen in own[StoreFound] if seen.node == node]
                 until = self._within(self._back(node, life.first_round, own))
                 if hole is not None:
@@ -174,29 +178,13 @@ class Witness:
             logged, hole = life.rounds, next(holes, None)
         if hole is not None:
             yield Fault(hole, None, node, None, "lost", "records")
-        has_ended = bool(self._lives and self._lives[-1].end)
+        has_ended = bool(self.lives and self.lives[-1].end)
         if not has_ended or logged < self._rounds:
             start = self._after_last_row(node, logged, None)
             yield Fault(start, None, node, None, "lost", ENDED if has_ended else "host")
-        # A start after the stop adds no row, but the folder may have the stores of its disk.
-        last = max(self._lives, key=lambda life: life.rounds, default=None)
-        disks = {
-            disk
-            for life in self._late
-            for disk in self._disk(node, last, ByKind(life.observations))
-        }
-        for disk in () if last and last.end else sorted(disks - {"disk=keep"}):
-            yield Fault(self._after_last_row(node, logged, None), None, node, None, "restart", disk)
-
-    def _disk(self, node: str, before: Incarnation | None, seen: ByKind) -> list[str]:
-        """What it came back on, if its log says. A start with no log may have had any disk."""
-        logged = self.firsts | {life.first_round for life in self._late}
-        unlogged = any(one.round not in logged for one in seen[Resumed])
-        if before is not None and (
-            unlogged or _missed_some_of(before, seen, self.nodes.index(node))
-        ):
-            return ["disk=old"]
-        return [f"disk={one.disk}" for one in seen[DiskFound]]
+        for disk in sorted(disk for life in self.lives for disk in life.late_disks.get(node, ())):
+            start = self._after_last_row(node, logged, None)
+            yield Fault(start, None, node, None, "restart", f"disk={disk}")
 
     def _back(self, node: str, first: int, seen: ByKind) -> int:
         """A node starts at its turn after its host; or before it, if a crash event ends then."""
@@ -240,20 +228,6 @@ def _cause(pauses: list[_Pause], missing: Spans) -> str | None:
     return None
 
 
-def _missed_some_of(before: Incarnation, seen: ByKind, store: int) -> bool:
-    """Whether a store came back without its host's last life, or a write that was synced.
-
-    If that life wrote nothing, its last write is the one that it found.
-    """
-    synced = np.frombuffer(before.written, DATES).tolist()[store : store + 1]
-    if not any(synced):
-        found = (one for one in before.observations if isinstance(one, Resumed))
-        synced = [date for one in found for date in one.dates[store : store + 1]]
-    return any(
-        one.round < before.first_round or any(map(lt, one.dates[store:], synced))
-        for one in seen[Resumed]
-    )
-
-
 def _held(store: StoreFound) -> str:
-    return f"setpoint={store.setpoint!r} notices={store.notices}" + " disk=damaged" * store.damaged
+    held = f"setpoint={store.setpoint!r} notices={store.notices}"
+    return f"{held} disk=damaged" if store.damaged else held

@@ -19,7 +19,10 @@ Way = Literal[1, -1]  # up, or down
 
 _STIFF = 1e-4  # the droop of a converter that holds its bus
 _LEAK = 1e-3  # ratings per unit of a pass's change, so that a grid without a source has a solution
-_PASSES = 30
+_PASSES = 60
+# As parts of the span between the voltage limits:
+_STRIDE = 0.1  # the most that one pass moves a voltage
+_HOPELESS = 1.5  # where the search ends, since more passes only lead further
 _AT_REST = 1e-5
 _CELLS = 1 << 21  # in the matrices that are solved together
 
@@ -27,7 +30,7 @@ _CELLS = 1 << 21  # in the matrices that are solved together
 class BestCase(NamedTuple):
     """A row for each of the rounds that were asked about."""
 
-    fails: Array  # by bus: whether it is beyond the other limit even so
+    fails: Array  # by bus: whether its voltage, or a held converter's share, is outside even so
     spent: Array  # whether all free converters do all that they may
 
 
@@ -42,28 +45,52 @@ class _Sources(NamedTuple):
 
 
 def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestCase:
-    """``wanted`` picks some of the flow's rounds. Free converters keep their sensors' slack."""
+    """``wanted`` picks some of the flow's rounds."""
     settings, grid, rows = chunk.setting.case.settings, chunk.setting.grid, flow.rows[wanted]
     now, sheet, free = chunk.loads.conditions, grid.sheet, flow.free[wanted]
-    other_limit, own_limit = settings.limits.voltage[::way]
+    other_limit, own_limit = ends = settings.limits.voltage[::way]
     floor, ceiling = now.min_share[rows], now.max_share[rows]
-    most = settings.limits.share * (1 - sheet.current_error)
+    most = settings.limits.share
     if way > 0:
-        ceiling = np.where(free, most.clip(floor, ceiling), ceiling)
+        ceiling = np.where(free, np.clip(most, floor, ceiling), ceiling)
         floor = np.where(free, -np.inf, floor)  # or its own bus would be too high
     else:
-        floor = np.where(free, (-most).clip(floor, ceiling), floor)
+        floor = np.where(free, np.clip(-most, floor, ceiling), floor)
         ceiling = np.where(free, np.inf, ceiling)
     sources = _Sources(
-        setpoint=np.where(
-            free, own_limit - way * sheet.voltage_error, flow.setpoints[wanted].round(4)
-        ),
+        setpoint=np.where(free, own_limit, flow.setpoints[wanted].round(4)),
         droop=np.where(free, _STIFF, sheet.droop),
         floor=floor,
         ceiling=ceiling,
         rating_kw=flow.converters[wanted] * grid.rating_kw,
     )
     buses = flow.buses[wanted]
+    voltage = _voltages(chunk, rows, buses, sources, ends)
+    voltage[~(buses & grid.is_bus)] = np.nan
+    drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
+    fails = way * (other_limit - voltage) > settings.sensors.line_error * drop[:, None]
+    below = sources.setpoint - voltage[:, : free.shape[1]]
+    share = (below / sources.droop).clip(floor, ceiling)
+    fails[:, : free.shape[1]] |= (way * share > most) & ~free & chunk.honest[rows]
+    holding = way * below < 2 * _STIFF
+    return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
+
+
+def at_setpoints(chunk: Chunk, flow: SectionFlow, setpoints: Array) -> tuple[Array, Array]:
+    """The voltages and shares in each of the flow's rounds, if all droop lines had these."""
+    grid, now, rows = chunk.setting.grid, chunk.loads.conditions, flow.rows
+    droop = np.broadcast_to(grid.sheet.droop, setpoints.shape)
+    limits = now.min_share[rows], now.max_share[rows]
+    sources = _Sources(setpoints, droop, *limits, flow.converters * grid.rating_kw)
+    ends = chunk.setting.case.settings.limits.voltage
+    voltage = _voltages(chunk, rows, flow.buses, sources, ends)
+    return voltage, ((setpoints - voltage[:, : len(setpoints.T)]) / droop).clip(*limits)
+
+
+def _voltages(
+    chunk: Chunk, rows: Array, buses: Array, sources: _Sources, ends: tuple[float, ...]
+) -> Array:
+    grid, now = chunk.setting.grid, chunk.loads.conditions
     loads_kw = np.array([kw[rows] * buses for kw in now[:3]])
     voltage = np.empty(buses.shape)
     closed = now.line_closed[rows]
@@ -74,27 +101,29 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
         same = np.flatnonzero(is_new & (closed == wiring).all(axis=1))
         for part in np.array_split(same, min(1 + len(same) * lines.size // _CELLS, len(same))):
             own = _Sources(*(values[part] for values in sources))
-            voltage[part] = _solve(lines, loads_kw[:, part], own, own_limit, grid.smallest_kw)
-    voltage = voltage[windows.latest(is_new)]
-    voltage[~(buses & grid.is_bus)] = np.nan
-    drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
-    fails = way * (voltage - other_limit) < settings.sensors.line_error * drop[:, None]
-    holding = way * (voltage[:, : free.shape[1]] - sources.setpoint) > -2 * _STIFF
-    return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
+            voltage[part] = _solve(lines, loads_kw[:, part], own, ends, grid.smallest_kw)
+    return np.asarray(voltage[windows.latest(is_new)])
 
 
-def _solve(lines: Array, loads_kw: Array, sources: _Sources, start: float, base_kw: float) -> Array:
-    """By round and bus. Each pass takes the sources' limits and the loads' power from the last."""
+def _solve(
+    lines: Array, loads_kw: Array, sources: _Sources, ends: tuple[float, ...], base_kw: float
+) -> Array:
+    """By round and bus. Each pass takes the sources' limits and the loads' power from the last.
+
+    A long stride could leap over the solution, into a collapse that loads of fixed power keep up.
+    """
     power, current, resistance = loads_kw
+    start, span = ends[1], abs(ends[1] - ends[0])
     size, diagonal = sources.droop.shape[1], np.arange(len(lines))
     voltage, moving = np.full(power.shape, start), np.arange(len(power))
+    stride, last = np.full(len(power), _STRIDE * span), np.zeros(power.shape)
     for number in range(_PASSES):
         setpoint, droop, floor, ceiling, rating_kw = (values[moving] for values in sources)
         at = voltage[moving]
         asked = (setpoint - at[:, :size]) / droop
         on_line = (floor < ceiling) & ((number == 0) | (asked >= floor) & (asked <= ceiling))
         shunt_kw = resistance[moving] + _LEAK * base_kw
-        fed_kw = _LEAK * base_kw * at - power[moving] / at - current[moving]
+        fed_kw = _LEAK * base_kw * at - power[moving] / at.clip(LOWEST_VOLTAGE) - current[moving]
         shunt_kw[:, :size] += np.where(on_line, rating_kw / droop, 0)
         fed_kw[:, :size] += rating_kw * np.where(
             on_line, setpoint / droop, asked.clip(floor, ceiling)
@@ -102,8 +131,13 @@ def _solve(lines: Array, loads_kw: Array, sources: _Sources, start: float, base_
         system = np.repeat(lines[None], len(moving), axis=0)
         system[:, diagonal, diagonal] += shunt_kw
         found = np.linalg.solve(system, np.nan_to_num(fed_kw)[..., None])[..., 0]
-        voltage[moving] = found.clip(LOWEST_VOLTAGE, 2 - LOWEST_VOLTAGE)
-        if not len(moving := moving[np.abs(voltage[moving] - at).max(axis=1) > _AT_REST]):
+        step = found - at
+        length = np.abs(step).max(axis=1)
+        stride[moving[(step * last[moving]).sum(axis=1) < 0]] /= 2
+        last[moving] = step * (stride[moving] / length.clip(stride[moving]))[:, None]
+        voltage[moving] += last[moving]
+        hopeful = np.abs(voltage[moving] - start).max(axis=1) < _HOPELESS * span
+        if not len(moving := moving[hopeful & (length > _AT_REST)]):
             break
     voltage[moving] = np.nan  # what has not settled proves nothing
     return voltage

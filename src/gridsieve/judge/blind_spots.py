@@ -4,6 +4,7 @@ import numpy as np
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.custom_loads import CustomLoads
+from gridsieve.judge.rig_loads import RigLoads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import CALM, NEVER, TIMELY
 from gridsieve.judge.verdict import Liar, PromiseFinding
@@ -14,11 +15,12 @@ from gridsieve.scenario.model import Scenario
 
 _IMBALANCE = (
     "{} drew up to {:.3g} A that no load on record explains, which is taken for a capacitor's "
-    "current. If it is a load, an incident may lack its cause: return it as `own_load_a`."
+    "current. If it is a load, `agreement` may have failed for that alone, and an incident may "
+    "lack its cause: return it as `own_load_a`."
 )
 _RIG_LOADS = (
-    "In {} quiet rounds, the readings of {} moved as if a load had, which widened `agreement`. "
-    "Nothing records a rig's loads, and a grid that rings reads the same."
+    "In {} quiet rounds, the readings of {} moved as if a load had, and no register shows one. "
+    "A grid that rings reads the same. If it was a load, give its bus a register for `load`."
 )
 _DROPPED = (
     "the full socket of {} may have dropped the lie of {}, and its own slow code may have filled it"
@@ -26,6 +28,10 @@ _DROPPED = (
 _ROUNDED = (
     "On {margin.island}, {promise} came so near its limit that the records' rounding decides it: "
     "{margin.clause}, in round {margin.round}."
+)
+_UNREHEARSED = (
+    "The lie of {} was fitted to the detector only until round {}. That it was noticed later does "
+    "not show that a smaller one would be."
 )
 _HANG = (
     "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
@@ -40,14 +46,15 @@ class BlindSpots:
         self._stirred = 0  # a rig's quiet rounds
 
     def see(self, chunk: Chunk) -> None:
-        if self._setting.case.settings.rig:
-            self._stirred += int((chunk.quiet & (chunk.loads.stir > CALM))[chunk.new].sum())
+        if isinstance(chunk.loads, RigLoads):
+            unrecorded = (chunk.loads.shown > CALM) & (chunk.loads.stir <= CALM)
+            self._stirred += int((chunk.quiet & unrecorded)[chunk.new].sum())
         if isinstance(chunk.loads, CustomLoads):
             drawn, unsure = chunk.loads.imbalance
             sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
             self._imbalance = np.fmax(self._imbalance, sure[chunk.new].max(axis=0))
 
-    def notes(self, findings: dict[str, PromiseFinding]) -> list[str]:
+    def notes(self, findings: dict[str, PromiseFinding], liars: list[Liar]) -> list[str]:
         grid_failed = any(findings[promise].violations for promise in ("agreement", "safe"))
         notes = self._imbalances() if grid_failed else []
         notes += [
@@ -55,9 +62,23 @@ class BlindSpots:
             for promise in ("range", "agreement")
             if (margin := findings[promise].margin) and abs(margin.worst - margin.limit) <= STEP
         ]
-        if self._stirred:
+        if self._stirred and grid_failed:
             notes.append(_RIG_LOADS.format(self._stirred, self._setting.case.island.name))
-        return notes + self._hangs()
+        return notes + self._hangs() + self._unrehearsed(liars)
+
+    def _unrehearsed(self, liars: list[Liar]) -> list[str]:
+        """A `stealth` fits its lie to the detector only in the rounds that were rehearsed."""
+        case = self._setting.case
+        events = {hit.number: hit.event for hit in case.hits}
+        for liar in liars:
+            if liar.attack != "stealth" or not liar.left_out_by:
+                continue
+            until = events[liar.event].options.get("rehearsed_until", NEVER)
+            took = liar.rounds_to_left_out  # None if only some neighbors objected
+            last = case.rounds - 1 if took is None else liar.first_lie + took
+            if last >= until:
+                return [_UNREHEARSED.format(liar.node, until)]
+        return []
 
     def _imbalances(self) -> list[str]:
         grid, bus = self._setting.grid, int(self._imbalance.argmax())

@@ -10,7 +10,13 @@ from gridsieve.judge import rebuilt
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN, Cursor, Rows, decoded, reading, within
 from gridsieve.judge.terms import STATUS_NAMES, VERDICTS
-from gridsieve.records.raw import EQUIPMENT_COLUMNS, OWN_LOAD_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
+from gridsieve.records.raw import (
+    EQUIPMENT_COLUMNS,
+    OWN_LOAD_COLUMNS,
+    PEAK_COLUMNS,
+    PLANT_COLUMNS,
+    PROTECTION_COLUMNS,
+)
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 
 _ROUND_COLUMNS = (
@@ -34,6 +40,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
     statuses = {"status": {name: code for code, name in enumerate(STATUS_NAMES)}}
     buses = {"bus": {name: at for at, name in enumerate(setting.grid.names[graph.size :])}}
     points = {"bus": {name: at for at, name in enumerate(setting.grid.names)}}
+    parts = {"part": {relay.name: at for at, relay in enumerate(setting.grid.relays)}}
     pairs = {"observer": graph.index, "subject": graph.index}
     needs_ages = case.live or len(case.run.hosts) > 1 or case.settings.rig or case.island.plant
     return {
@@ -42,6 +49,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
         "buses": (("voltage",), buses),
         "peaks": (PEAK_COLUMNS, points),
         "own_loads": (OWN_LOAD_COLUMNS, points),
+        "protection": (PROTECTION_COLUMNS, parts),
         "equipment": (EQUIPMENT_COLUMNS, points),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),
         "left_out": (("left_out",), pairs),

@@ -20,6 +20,7 @@ from gridsieve.judge.terms import NEVER, TIMELY, Array
 from gridsieve.legacy.folders import Unrecorded, is_format_1, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder.damage import Damage
+from gridsieve.scenario.conditions import Late
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system.caching import cached_property
 
@@ -167,14 +168,14 @@ class Case:
         return any(one.screens and nodes.intersection(one.nodes) for one in self.settings.programs)
 
     @cached_property
-    def late(self) -> dict[int, int]:
-        """By index: when each event that the plant had late, or never, reached it."""
-        began = {hit.number: hit.start for hit in self.hits}
+    def late(self) -> dict[int, Late]:
+        """By index: the events that the plant had late, or never."""
+        ran = {hit.number: Late(hit.start, hit.until) for hit in self.hits}
         return {
-            index: start
+            index: late
             for index, (number, event) in enumerate(self.events)
             if event.kind.moves_grid
-            if (start := began.get(number, NEVER)) > event.at
+            if (late := ran.get(number, Late(NEVER, NEVER))).told > event.at
         }
 
     @property
@@ -205,6 +206,8 @@ def split(
         keyed["peaks"] = "bus"
     if any(island.records_own_loads for island in scenario.islands):
         keyed["own_loads"] = "bus"
+    if any(island.relay_count for island in scenario.islands):
+        keyed["protection"] = "part"
     if any(island.equipped_buses for island in scenario.islands):
         keyed["equipment"] = "bus"
     if "arrivals" in lacks.tables:  # they are rebuilt from the first lies

@@ -1,4 +1,8 @@
-"""Why no controller could have kept the grid inside its limits: the five causes of promise 7."""
+"""The causes of promise 7.
+
+`overload` and `weak_lines` are given only where no setpoints could have saved the grid. The others
+say what kept the controllers from acting, or from seeing.
+"""
 
 from typing import Literal, get_args
 
@@ -18,42 +22,46 @@ _STEP_ROUNDS = 3
 
 def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array:
     """For each new cell that is ``out``: the first cause that applies, as an index, or -1."""
-    step = _step(chunk)[:, None]
+    step = steps(chunk)[:, None]
     found = np.where(step, CAUSES.index("step"), np.full(out.shape[1], -1))
-    dead = chunk.sections.dead[:, : out.shape[1]]  # only its own generation can drive it out
+    found = np.where(chunk.sections.dead[:, : out.shape[1]], CAUSES.index("tripped"), found)
+    dead = chunk.switched_off[:, : out.shape[1]]  # only its own generation can drive it out
     found = np.where(dead, CAUSES.index("held"), found)
     for flow in flows(chunk, np.flatnonzero(out.any(axis=1)) + chunk.new.start):
-        rows = flow.rows
+        rows, inside = flow.rows, flow.buses[:, : out.shape[1]]
         is_short, held, unseen = (_of_shares if what == "share" else _of_voltages)(chunk, flow)
+        forced, spent = _forced(chunk, flow, out[rows - chunk.new.start] & inside, is_short)
         # An overload needs a converter that can move, and explains nothing the other way.
         lack, surplus = (rounds[:, None] for rounds in flow.overloads)
         now = chunk.loads.conditions
         can_move = (flow.free & (now.min_share < now.max_share)[rows]).any(axis=1, keepdims=True)
-        overload = np.where(is_short, lack, surplus) & can_move
-        masks = np.broadcast_arrays(overload, held, unseen, flow.weak_lines[:, None], step[rows])
-        own = np.select(masks, range(len(CAUSES)), -1)
-        inside = flow.buses[:, : out.shape[1]]
-        sides: dict[Way, Array] = {1: is_short, -1: ~is_short}
-        for way, side in sides.items():
-            unexplained = out[rows - chunk.new.start] & inside & side & (own < 0)
-            if (wanted := unexplained.any(axis=1)).any():
-                forced = _forced(chunk, flow, wanted, way, what)
-                own[wanted] = np.where(unexplained[wanted], forced, own[wanted])
+        overload = (np.where(is_short, lack, surplus) | (spent & ~held)) & can_move
+        some_held = (flow.converters & ~flow.free).any(axis=1, keepdims=True)
+        masks: dict[Cause, Array] = {
+            "overload": forced & overload,
+            "held": held | (forced & some_held & ~flow.weak_lines[:, None]),
+            "unseen": unseen,
+            "weak_lines": forced,
+            "step": step[rows],
+        }
+        own = np.select(np.broadcast_arrays(*masks.values()), [*map(CAUSES.index, masks)], -1)
         found[rows] = np.where(inside, own, found[rows])
-    return found[chunk.new]
+    return np.where(chunk.blamed[:, None], -1, found)[chunk.new]
 
 
-def _forced(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way, what: str) -> Array:
-    """The cause of what no setpoints could have prevented, or -1.
+def _forced(chunk: Chunk, flow: SectionFlow, out: Array, is_short: Array) -> tuple[Array, Array]:
+    """The cells in whose round no setpoints could have kept the section from failing that way.
 
-    A bus is forced out if it fails in the best case. A share is if any bus does, since to relieve
-    it the voltages would have to get worse still.
+    With them come those in which the free converters would then have done all that they may.
     """
-    fails, spent = best_case(chunk, flow, wanted, way)
-    some_held = (flow.converters & ~flow.free)[wanted].any(axis=1)
-    names = [CAUSES.index(name) for name in ("overload", "held", "weak_lines")]
-    cause = np.select([spent, some_held], names[:2], names[2])[:, None]
-    return np.where(fails if what == "voltage" else fails.any(axis=1, keepdims=True), cause, -1)
+    forced, spent = np.zeros((2, *out.shape), bool)
+    sides: dict[Way, Array] = {1: out & is_short, -1: out & ~is_short}
+    for way, side in sides.items():
+        if (wanted := np.asarray(side.any(axis=1))).any():
+            best = best_case(chunk, flow, wanted, way)
+            forced[wanted] |= side[wanted] & best.fails.any(axis=1, keepdims=True)
+            spent[wanted] |= side[wanted] & best.spent[:, None]
+    return forced, spent
 
 
 def _of_shares(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:
@@ -82,13 +90,13 @@ def _held(chunk: Chunk, flow: SectionFlow, should_give_more: Array) -> Array:
     return result
 
 
-def _step(chunk: Chunk) -> Array:
+def steps(chunk: Chunk) -> Array:
     jolts = [
         at
         for hit in chunk.setting.case.hits
         if hit.event.do in ("trip", "line", "restore") or hit.event.traits.moves_converter
         for at in (hit.start, hit.until)
     ]
-    jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
+    jolted = windows.lately(np.isin(chunk.rounds, jolts) | chunk.tripping, _STEP_ROUNDS)
     result: Array = jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP)
     return result

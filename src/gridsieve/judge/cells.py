@@ -15,17 +15,18 @@ _NAMED = 4  # cells in the notes
 def times(run: RunInfo, turnouts: Mapping[str, Turnout], round_ms: float) -> list[CellTime]:
     """Of each cell that has islands. ``turnouts`` is by island."""
     found, names = [], [host.name for host in run.hosts]
-    only = [run.cell_of(0)] if run.engine == "live" else []
+    only = [run.cell_on(0)] if run.engine == "live" else []
     for cell in run.cells or only:
         own = [host for at, host in enumerate(run.hosts) if at in cell.hosts]
         islands = {name for host in own for name in host.islands} if run.cells else set(turnouts)
+        islands = set(cell.islands) or islands
         if not islands:
             continue
         turnout = Turnout()
         for island in islands & turnouts.keys():
             turnout.add(turnouts[island])
         timed = replace(
-            hosts.timed_by(run, min(cell.hosts, default=0)),
+            hosts.timed_by(run, cell),
             slow_code=[one for one in run.slow_code if one.node.partition("/")[0] in islands],
             overruns={
                 n: count for n, count in run.overruns.items() if n.partition("/")[0] in islands

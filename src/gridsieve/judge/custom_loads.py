@@ -9,6 +9,7 @@ import numpy as np
 
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
+from gridsieve.judge.readings import bridged
 from gridsieve.judge.rig_loads import Readings, held_to
 from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import CALM, PHYSICS, QUIET, TIMELY, Array
@@ -38,14 +39,15 @@ class CustomLoads(Loads):
         """``own`` has the columns of the table ``own_loads``, if there is one."""
         self._known, stated = known, known.conditions
         none = np.zeros(stated.power_kw.shape)
-        added = {name: _bridged(own.get(name, none)) for name in OWN_LOAD_COLUMNS}
+        added = {name: bridged(own.get(name, none)) for name in OWN_LOAD_COLUMNS}
         self._added = np.sum([*added.values()], axis=0) / grid.smallest_kw
         self._limits = held_to(true, CALM)
         found = limits.flagged(settings, grid, stated, true.share, true.flags)
         now = found._replace(**{name: getattr(found, name) + kw for name, kw in added.items()})
         super().__init__(grid, now)
         self.imbalance = _imbalance(settings, grid, now, true)
-        self.unsure = _may_have_moved(grid, self.imbalance, _bridged(true.voltage))
+        moved = _may_have_moved(grid, self.imbalance, bridged(true.voltage))
+        self.untold = np.where(moved, np.inf, 0.0)
         drawn, unsure = self.imbalance
         one_way = [windows.streak(side * drawn > CALM + unsure) > TIMELY for side in (1, -1)]
         self.incomplete = np.asarray(np.any(one_way, axis=(0, 2)))
@@ -71,7 +73,7 @@ def _imbalance(settings: Scenario, grid: StatedGrid, now: Conditions, true: Read
     kw[true.voltage < LOWEST_VOLTAGE] = 0  # no equation is stated for a load in a brownout
     error = settings.sensors.line_error / (1 - settings.sensors.line_error)
     unsure_kw = error * np.abs(flow_kw) @ np.abs(grid.incidence)
-    return Imbalance(_bridged(kw) / grid.smallest_kw, _bridged(unsure_kw) / grid.smallest_kw)
+    return Imbalance(bridged(kw) / grid.smallest_kw, bridged(unsure_kw) / grid.smallest_kw)
 
 
 def _may_have_moved(grid: StatedGrid, imbalance: Imbalance, voltage: Array) -> Array:
@@ -94,9 +96,3 @@ def _may_have_moved(grid: StatedGrid, imbalance: Imbalance, voltage: Array) -> A
     was_low, was_high = extremes(earlier, QUIET)
     new = np.maximum(was_low - low, high - was_high)
     return np.asarray((np.fmax(lasting, new) > slack).any(axis=1))
-
-
-def _bridged(values: Array) -> Array:
-    """A round without a row has the values of the last one with."""
-    result: Array = np.nan_to_num(np.where(np.isnan(values), windows.last_known(values), values))
-    return result

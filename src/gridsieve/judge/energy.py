@@ -9,6 +9,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.equipment import equipped
 from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.shedding import Delays
 from gridsieve.judge.terms import NEAR_LIMIT, Array
 from gridsieve.judge.verdict import Balance, ConverterEnergy, Energy
 from gridsieve.scenario.conditions import Conditions
@@ -27,6 +28,7 @@ class EnergyMeter:
         self._count = int(setting.grid.is_converter.sum())
         island = setting.case.island
         self._has_balance = bool(island.equipped_buses) and not island.plant
+        self._delays = Delays(setting)
         self._sums: dict[str, list[int]] = {}
         self._soc, self._least_soc = np.full((2, self._count), np.nan)
 
@@ -44,11 +46,20 @@ class EnergyMeter:
         if self._has_balance:
             found |= self._balance_kw(chunk)
         for name, values in found.items():
-            more = in_parts(values, known).sum(axis=0).tolist()
-            self._sums[name] = list(map(add, more, self._sums.get(name, [0] * len(more))))
+            self._add(name, in_parts(values, known))
+        if chunk.equipment:
+            served_kw = np.sum([kw[new].clip(0) for kw in chunk.stated[:3]], axis=0)
+            served_kw -= found.get("unserved", 0.0)
+            overdue = self._delays.overdue(chunk, in_parts(served_kw, known))
+            self._add("unserved", overdue)
+            self._add("overdue", overdue.sum(axis=1, keepdims=True))
         if chunk.equipment and known.any():
             soc = chunk.equipment["soc"][new, :count][known[:, 0]]
             self._soc, self._least_soc = soc[-1], np.fmin(self._least_soc, soc.min(axis=0))
+
+    def _add(self, name: str, parts: Array) -> None:
+        more = parts.sum(axis=0).tolist()
+        self._sums[name] = list(map(add, more, self._sums.get(name, [0] * len(more))))
 
     def _balance_kw(self, chunk: Chunk) -> dict[str, Array]:
         new, count = chunk.new, self._count
@@ -74,7 +85,8 @@ class EnergyMeter:
         island = self._setting.case.island
         beyond = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
         kwh["line_losses"] = sums["lost"][0] if island.dynamics else beyond
-        kwh["unaccounted"] = beyond - kwh["line_losses"]
+        kwh["unaccounted"] = beyond - kwh["line_losses"] + sums["overdue"][0]
+        kwh["served"] -= sums["overdue"][0]
         for bus, one, sun in zip(island.converters, found, sums["sun"], strict=True):
             if bus.mppt:
                 kwh["pv_available"] += max(sun, one.net_kwh)
@@ -128,7 +140,7 @@ class EnergyMeter:
         ]
         columns = map(summed, ("given", "taken", "off", "off_rounds"))
         rows = list(map(ConverterEnergy, *columns, *socs))
-        sums = {name: summed(name) for name in ("served", "generated", "lost", "sun")}
+        sums = {name: summed(name) for name in ("served", "generated", "lost", "sun", "overdue")}
         unserved = zip(self._grid.names, summed("unserved", len(self._grid.names)), strict=True)
         return Energy(
             hours=summed("rounds")[0],

@@ -1,4 +1,4 @@
-"""What batteries, MPPT and relays made of the stated loads and limits."""
+"""What batteries, MPPT, ramps and relays made of the stated loads and limits."""
 
 import numpy as np
 
@@ -6,6 +6,7 @@ from gridsieve.judge import windows
 from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import NEAR_LIMIT, PHYSICS, QUIET, Array
+from gridsieve.records.rounding import STEP
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Island
 
@@ -22,8 +23,15 @@ def equipped(stated: Conditions, equipment: dict[str, Array]) -> Conditions:
 
 def columns(grid: StatedGrid, island: Island) -> Array:
     """Those of ``stirred_kw`` that equipment can move."""
-    limited = [f"{island.name}/{bus.name}" for bus in island.buses if bus.capacity_kwh or bus.mppt]
+    sources = (bus for bus in island.buses if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s)
+    limited = [f"{island.name}/{bus.name}" for bus in sources]
     return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
+
+
+def ramping(grid: StatedGrid, now: Conditions, share: Array) -> Array:
+    """By round and node: where its ramp is what holds a converter back."""
+    ceiling = windows.previous(share, np.nan).clip(0) + grid.ramp_step
+    return np.asarray((np.abs(now.max_share - ceiling) <= 2 * STEP) & ~grid.has_mppt)
 
 
 def reclosing_sag(
@@ -40,14 +48,14 @@ def reclosing_sag(
 def must_shed(
     grid: StatedGrid, sections: Sections, voltage: Array, able: Array, inrush: Array
 ) -> Array:
-    """The rounds in which a relay sees a sag that is not of the controllers' making.
+    """By round and point: where a relay sees a sag that is not of the controllers' making.
 
     If they are ``able`` to hold the mean voltage, that is one which would be left even then.
     They cannot prevent the part of the mean's sag that is a reclosing's ``inrush``.
     """
     sag = 1 - sections.mean(voltage[:, : len(grid.is_converter)], grid.is_converter)
     at_best = voltage + np.where(able, sag - np.minimum(sag, inrush).clip(0), 0)
-    return np.asarray(((at_best < grid.shed_below + NEAR_LIMIT) & ~sections.dead).any(axis=1))
+    return np.asarray((at_best < grid.shed_below + NEAR_LIMIT) & ~sections.dead)
 
 
 def forced_moves(values: Array, disturbed: Array) -> Array:

@@ -28,6 +28,7 @@ from gridsieve.legacy.faults import NO_CORE
 from gridsieve.records.faults import AFRESH, HAD_ORDER, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
+from gridsieve.scenario.model import Event
 from gridsieve.system.caching import cached_property
 
 _SLOW_DISK_MS = 500.0
@@ -37,6 +38,13 @@ def whole_rounds(delay: Array | float) -> Array:
     """That a delay adds to a message, whatever the error of a float."""
     result: Array = np.ceil(np.minimum(delay, NEVER) - 1e-9).astype(np.int32)
     return result
+
+
+def _misreads_contacts(event: Event) -> bool:
+    if event.attack == "byzantine":
+        tactics = (event.options.get(name, {}) for name in ("first", "second"))
+        return any(tactic.get("contacts", "true") != "true" for tactic in tactics)
+    return event.attack == "breaker" or event.sensor == "contact"
 
 
 class Effect(NamedTuple):
@@ -90,6 +98,7 @@ class Faults:
         self._told: list[Effect] = []  # the slow syncs that were told by hand
         spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
         self._orders: list[list[CaseHit]] = [[] for _ in graph.names]
+        self._restores = [hit for hit in case.hits if hit.event.do == "restore" and hit.event.nodes]
         self._add_reinstatements()
         for hit in case.hits:
             if hit.event.kind.ends_quiet:
@@ -156,7 +165,7 @@ class Faults:
 
     def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
-        if event.attack == "breaker" or event.sensor == "contact":
+        if _misreads_contacts(event):
             self._add("miscounts", start, until, node)
         match event.do:
             case "hijack":
@@ -192,7 +201,14 @@ class Faults:
         inside = self._mask(named.intersection(event.nodes) if event.links else named)
         sends, receives = inside[graph.subject], inside[graph.observer]
         if event.do == "cut":
-            self._add("cut", *span, sends & ~receives if event.one_way else sends != receives)
+            cut = sends & ~receives if event.one_way else sends != receives
+            for order in self._restores if event.until is None else ():
+                if (order.event.at, order.number) > (event.at, hits[0].number):
+                    own = self._mask({order.node})
+                    ended = cut & (own[graph.subject] | own[graph.observer])
+                    self._add("cut", span[0], order.start, ended)
+                    cut = cut & ~ended
+            self._add("cut", *span, cut)
             return
         if event.do == "intercept":
             for sender, receiver in (link for link in event.links if named.issuperset(link)):

@@ -57,7 +57,7 @@ _CONTESTED = (
 )
 _GAP = "missing rows or an error"
 _DOUBTS = {
-    UNTOLD_LOAD: "a load that its plant has, and does not return as `own_load_a` or the like,",
+    UNTOLD_LOAD: "a load that is not on record, in a plant's `own_load_a` or a rig's `load`,",
     LOST_LIE: "a lie that the network lost, which a folder of this age does not record,",
 }
 _RIG = (
@@ -150,6 +150,9 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     has_length = not (run.open_ended or scenario.open_ended)
     planned = f" of {scenario.rounds}" if has_length and run.rounds_run < scenario.rounds else ""
     how_far = f"after {run.rounds_run}{planned} rounds"
+    if run.island_rounds and run.rounds_run >= scenario.rounds and has_length:
+        least = min(run.island_rounds, key=run.island_rounds.__getitem__)
+        how_far = f"after {run.island_rounds[least]} of {scenario.rounds} rounds on {least}"
     problems = [*map(str, damage), *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (outcomes or not damage):
         problems.append(f"the run stopped {how_far}")
@@ -157,8 +160,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(f"the rounds ended before these injected events began: {_some(unbegun)}")
     for seen in run.voided:
         problems.append(
-            f"{seen.promise} was announced as broken on {seen.island} in round {seen.round}, by a "
-            f"host that had missed the stop. That round is not judged: {seen.words}"
+            f"{seen.promise} was announced as broken on {seen.island} in round {seen.round}. "
+            f"No log that counts has that round: {seen.words}"
         )
     if run.absent:
         problems.append(_ABSENT.format(_some(run.absent)))
@@ -190,14 +193,15 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     notes += [note for outcome in outcomes for note in outcome.notes][:_NAMES]
     if stopped and outcomes:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
-        if (least := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
-            notes.append(f"Not all islands got that far: {least.verdict.name} ran {least.rounds}.")
+        if (last := min(outcomes, key=lambda one: one.rounds)).rounds < run.rounds_run:
+            notes.append(f"Not all islands got that far: {last.verdict.name} ran {last.rounds}.")
     for at, host in enumerate(run.hosts):
         if host.ran_until:
             notes.append(
                 f"Host {at} missed the stop, and ran {host.ran_until} rounds. Those after the stop "
                 "are not judged, whatever was announced of them."
             )
+    notes += _few(hosts.takeovers(run))
     notes += [f"Just before it failed, {line}." for _, line in hosts.gone(run, last_moments=True)]
     if full := sorted({seen.node for seen in run.full_sockets}):
         notes.append(f"A full socket dropped datagrams for {_some(full)}. That excuses nothing.")
@@ -315,6 +319,8 @@ def _scenario(folder: Path, damage: list[Damage]) -> Scenario:
 def _to_settle(outcome: IslandOutcome, fleet: Fleet) -> IslandOutcome:
     """With copies of what ``_settle`` changes, so that the outcome can be merged again."""
     verdict = replace(outcome.verdict, promises=dict(outcome.verdict.promises))
+    rounds = fleet.run.rounds_run  # which the island's own judge need not have known
+    verdict.judged = verdict.judged | {p: n / rounds for p, n in outcome.judged_rounds.items()}
     findings = {promise: replace(finding) for promise, finding in outcome.findings.items()}
     problems = outcome.problems + dropped_lies(fleet.scenario, fleet.run, outcome.liars)
     return replace(outcome, verdict=verdict, findings=findings, problems=problems)
@@ -331,7 +337,7 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         definite = outcome.definite[promise]
         seen = earliest([*finding.violations, *definite])
         certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
-        finding.violations = [] if damaged or run.outvoted else certain
+        finding.violations = [] if damaged else certain
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0

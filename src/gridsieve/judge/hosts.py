@@ -1,7 +1,8 @@
 """What ``run.json`` says of a run's machines and its pace."""
 
-import math
 from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from gridsieve.errors import InputError
 from gridsieve.judge.tables import reading
 from gridsieve.judge.terms import NEVER, TIMELY
-from gridsieve.records.info import FORMAT, Cell, HostRecord, Pace, RunInfo
+from gridsieve.records.info import FORMAT, Cell, Epoch, Gone, HostRecord, Pace, RunInfo
 from gridsieve.runfolder.damage import Damage
 
 _UNSEEN = "its next start went on as if it had not"
@@ -44,7 +45,7 @@ def by_island(run: RunInfo, islands: list[str]) -> dict[str, RunInfo]:
             part(island, at).islands.append(island)
     return {
         island: replace(
-            timed_by(run, min(parts[island], default=0)),
+            timed_by(run, run.cell_of(island)),
             hosts=[parts[island].get(at, host) for at, host in enumerate(bare)],
             island_rounds={island: run.island_rounds.get(island, run.rounds_run)},
             segments=[],
@@ -53,15 +54,51 @@ def by_island(run: RunInfo, islands: list[str]) -> dict[str, RunInfo]:
     }
 
 
-def timed_by(run: RunInfo, host: int) -> RunInfo:
-    """With the time of that host's cell as its own."""
-    cell = run.cell_of(host)
-    return replace(run, slowdown=cell.slowdown, paces=cell.paces, waited=cell.waited, cells=[cell])
+def timed_by(run: RunInfo, cell: Cell) -> RunInfo:
+    """With that cell's time and end as its own."""
+    own = replace(run, slowdown=cell.slowdown, paces=cell.paces, waited=cell.waited, cells=[cell])
+    return replace(own, interrupted=cell.interrupted) if cell.epochs else own
+
+
+def placements(run: RunInfo, island: str) -> list[dict[str, int]]:
+    """Each way in which its nodes were dealt to machines. Its own name stands for its plant."""
+    own = [(at, name) for at, host in enumerate(run.hosts) for name in (*host.nodes, *host.islands)]
+    homes = {name: at for at, name in own if name.partition("/")[0] == island}
+    epochs = [one for one in run.cell_of(island).epochs if one.first_round < one.until]
+    return [{name: one.seats.get(name, 0) for name in homes} for one in epochs] or [homes]
 
 
 def copied_nodes(run: RunInfo) -> set[str]:
     """Their hosts logged no stores at the end, so a folder's copies may be of any round."""
-    return {node for host in run.hosts if host.lost or not host.final for node in host.nodes}
+    if not run.has_epochs:
+        return {node for host in run.hosts if host.lost or not host.final for node in host.nodes}
+    lasts = {name: _last_epochs(cell) for cell in run.cells for name in cell.islands}
+    nodes = (node for host in run.hosts for node in host.nodes)
+    return {
+        node
+        for node in nodes
+        for epoch in lasts.get(node.partition("/")[0], [])
+        if 0 in epoch.lost or epoch.seats.get(node) in epoch.lost
+    }
+
+
+def _last_epochs(cell: Cell) -> list[Epoch]:
+    """The one that ran the last round, and any after it."""
+    return [one for one in cell.epochs if one.until >= cell.rounds_run] or cell.epochs[-1:]
+
+
+def takeovers(run: RunInfo) -> list[str]:
+    """A line for each time that islands went on from a host which had failed."""
+    moved: dict[tuple[int, str, str], set[str]] = defaultdict(set)
+    for cell in run.cells:
+        for before, epoch in pairwise(cell.epochs):
+            if 0 in before.lost:
+                moved[epoch.first_round, before.hosts[0], epoch.hosts[0]].update(cell.islands)
+    return [
+        f"{old} failed, and {len(islands)} of its islands went on from round {round} on {new}. "
+        f"Whatever it had run of them from that round on is void."
+        for (round, old, new), islands in sorted(moved.items())
+    ]
 
 
 def stored_by(run: RunInfo) -> dict[str, int]:
@@ -79,30 +116,36 @@ def ran_until(run: RunInfo) -> dict[str, int]:
 def unlogged(run: RunInfo) -> dict[str, list[range]]:
     """By node, when its host ran in a lost log. It may have come back on another disk then."""
     spans: dict[str, list[range]] = defaultdict(list)
-    machines = dict(enumerate(run.hosts))
-    for span in run.gone:
-        for node in machines[span.host].nodes if span.host in machines else []:
-            spans[node] += [range(span.round, span.until)] * (not span.last_moments)
+    for span in (span for span in run.gone if not span.last_moments):
+        for node in _struck(run, span)[1]:
+            spans[node].append(range(span.round, span.until))
     return spans
 
 
 def remote_nodes(run: RunInfo, island: str) -> list[str]:
-    """The island's controllers that ran on another host than its plant."""
-    apart = (host for host in run.hosts if island not in host.islands)
-    return [node for host in apart for node in host.nodes if node.startswith(f"{island}/")]
+    """The island's controllers that have run on another host than its plant."""
+    dealt = placements(run, island)
+    return [node for node in dealt[0] if any(homes[node] != homes.get(island) for homes in dealt)]
 
 
 def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[tuple[int, str]]:
     """Each span of lost rows, on a host with a part in the island: its first round, and a line."""
-    spans, machines = [], dict(enumerate(run.hosts))
-    for span in run.gone:
-        host = machines.get(span.host, HostRecord("unknown"))
-        islands = {None, *host.islands, *(node.partition("/")[0] for node in host.nodes)}
-        if span.last_moments == last_moments and island in islands:
-            ran = f"host {span.host} ({host.name}) ran from round {span.round} until {span.until}"
+    spans = []
+    for span in (span for span in run.gone if span.last_moments == last_moments):
+        host, names = _struck(run, span)
+        if island in {None, *(name.partition("/")[0] for name in names)}:
+            ran = f"{host} ran from round {span.round} until {span.until}"
             fate = _UNSEEN if span.unseen else "no log here has all of those rows"
             spans.append((span.round, f"{ran}, and {fate}"))
     return spans
+
+
+def _struck(run: RunInfo, span: Gone) -> tuple[str, Sequence[str]]:
+    """The host in words, and the nodes and plants that it ran then."""
+    if span.name:
+        return span.name, span.nodes
+    host = dict(enumerate(run.hosts)).get(span.host, HostRecord("unknown"))
+    return f"host {span.host} ({host.name})", [*host.nodes, *host.islands]
 
 
 def maybe_hijacked(run: RunInfo, node: str) -> list[range]:
@@ -119,20 +162,16 @@ def maybe_hijacked(run: RunInfo, node: str) -> list[range]:
 
 
 def paces(run: RunInfo | Cell) -> list[Pace]:
-    return run.paces or [Pace(0, 0.0, run.slowdown)]
+    return _clock(run).schedule()
 
 
-def seconds_at(run: RunInfo | Cell, round: int, round_ms: float) -> float:
-    """From when round 0 was due until this one was."""
-    schedule = paces(run)
-    pace = schedule[max(1, sum(pace.round <= round for pace in schedule)) - 1]
-    return pace.seconds + (round - pace.round) * round_ms * pace.slowdown / 1000
+def seconds_at(run: RunInfo, round: int, round_ms: float) -> float:
+    return _clock(run).seconds_at(round, round_ms)
 
 
-def round_at(run: RunInfo | Cell, seconds: float, round_ms: float) -> float:
-    """The round at this time after round 0. While the run waited for the machine, none passed."""
-    schedule = paces(run)
-    begun = max(1, sum(pace.seconds <= seconds for pace in schedule))
-    pace = schedule[begun - 1]
-    round = pace.round + (seconds - pace.seconds) / (round_ms * pace.slowdown / 1000)
-    return min(round, schedule[begun].round if begun < len(schedule) else math.inf)
+def round_at(run: RunInfo, seconds: float, round_ms: float) -> float:
+    return _clock(run).round_at(seconds, round_ms)
+
+
+def _clock(run: RunInfo | Cell) -> Cell:
+    return Cell([], run.slowdown, paces=run.paces)

@@ -92,6 +92,11 @@ class SectionFlow:
             lambda flow: np.asarray((near_a_limit(flow.voltage, limits) & is_bus).any(axis=1))
         )
 
+    @property
+    def fair(self) -> tuple[LoadFlow, LoadFlow]:
+        """If the free converters share equally: with the others in place, and on their droops."""
+        return self._others_in_place, self._others_on_droop
+
     def _in_both_flows(self, shows: Callable[[LoadFlow], Array]) -> Array:
         """A cause must show in both, or the free converters could make one by dragging the grid."""
         result: Array = self.free.any(axis=1) & shows(self._others_in_place)

@@ -1,8 +1,8 @@
 """Faults that came from outside the program, told in a TOML file, as measured faults."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -89,25 +89,47 @@ def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> list[Placed
         raise InputError("hosts: give either hosts or nodes")
     if unknown := set(fault.nodes).difference(*(island.nodes for island in scenario.islands)):
         raise InputError(f"nodes: the run has no node {min(unknown)!r}")
-    homes = {node: at for at, host in enumerate(run.hosts) for node in host.nodes}
-    parts: dict[int, OutsideFault] = defaultdict(lambda: replace(fault, hosts=[], nodes=[]))
-    for host in (_host(name, run.hosts) for name in fault.hosts):
-        parts[run.cell_of(host).hosts[0]].hosts.append(host)
-    for node in fault.nodes:
-        parts[min(run.cell_of(homes.get(node, 0)).hosts, default=0)].nodes.append(node)
+    named = [_host(name, run.hosts) for name in fault.hosts]
     placed, misses = [], []
-    for host, part in parts.items():
+    for own, rounds in _periods(run):
+        present = [own.hosts[at] for at in named if at in own.cells[0].hosts]
+        here = {node for host in own.hosts for node in host.nodes}
+        nodes = [node for node in fault.nodes if node in here or not run.cells]
         try:
-            placed.append(_place_in_cell(part, scenario, hosts.timed_by(run, host)))
+            if present or nodes:
+                placed += _place_in(replace(fault, nodes=nodes), present, scenario, own, rounds)
         except InputError as error:  # that cell may have ended by then
             misses.append(error)
-    if not placed:
+    if misses and not placed:
         raise misses[0]
-    return placed
+    who = ", ".join([run.hosts[at].name for at in named] or fault.nodes)
+    return placed or [Placed(f"{fault.do} of {who}: no round was run there meanwhile", [])]
 
 
-def _place_in_cell(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Placed:
-    named = [run.hosts[int(host)] for host in fault.hosts]
+def _periods(run: RunInfo) -> Iterator[tuple[RunInfo, range]]:
+    """Each epoch of each cell, as if it were the run. The first and the last have no bound."""
+    for cell in run.cells or [run.cell_on(0)]:
+        timed, own = hosts.timed_by(run, cell), set(cell.islands)
+        if not cell.epochs:
+            idle = [HostRecord(host.name) for host in run.hosts]
+            machines = [host if at in cell.hosts else idle[at] for at, host in enumerate(run.hosts)]
+            yield replace(timed, hosts=machines), range(-NEVER, NEVER)
+        nodes = [node for host in run.hosts for node in host.nodes if node.split("/")[0] in own]
+        epochs = [one for one in cell.epochs if one.first_round < one.until]
+        edges = [-NEVER, *(one.first_round for one in epochs[1:]), NEVER]
+        for epoch, bounds in zip(epochs, pairwise(edges), strict=False):
+            by_name = {host.name: HostRecord(host.name) for host in run.hosts}
+            by_name[epoch.hosts[0]].islands = cell.islands
+            for node in nodes:
+                by_name[epoch.host_of(node)].nodes.append(node)
+            crew = [at for at, name in enumerate(by_name) if name in epoch.hosts]
+            then = replace(timed, hosts=[*by_name.values()], cells=[replace(cell, hosts=crew)])
+            yield replace(then, started_unix=epoch.started_unix), range(*bounds)
+
+
+def _place_in(
+    fault: OutsideFault, named: list[HostRecord], scenario: Scenario, run: RunInfo, rounds: range
+) -> list[Placed]:
     round_s = scenario.round_ms * min(pace.slowdown for pace in hosts.paces(run)) / 1000
     start, until = _rounds(fault, run, scenario.round_ms)
     slack_s = fault.slack_s
@@ -119,17 +141,23 @@ def _place_in_cell(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Pla
         raise InputError(f"{key}: the fault lies outside the run, at round {start}")
 
     delay = None if fault.delay_ms is None else fault.delay_ms / 1000 / round_s
-    span = start - slack, NEVER if until is None else until + slack
+    too_slight = not _is_fault(fault, NEVER if until is None else until - start, delay, scenario)
+    last = NEVER if until is None else until + slack
+    span = max(start - slack, rounds.start), min(last, rounds.stop)
+    if span[0] >= span[1]:
+        return []
+    if span[1] < last:
+        start, until = min(start, span[1] - 1), span[1]
+    start = max(start, rounds.start)
     sync_rounds = math.inf if delay is None else delay
     rows = [
         FaultSpan(kind, *span, node, peer, margin=2 * slack, sync_rounds=sync_rounds)
         for kind, node, peer in _struck(fault, named, scenario, exact=not slack)
     ]
-    too_slight = not _is_fault(fault, NEVER if until is None else until - start, delay, scenario)
     who = ", ".join([host.name for host in named] or fault.nodes)
     end = "to the end" if until is None else f"until {until}"
     words = f"{fault.do} of {who} from round {max(start, 0)} {end}"
-    return Placed(f"{words}: too slight to count", []) if too_slight else Placed(words, rows)
+    return [Placed(f"{words}: too slight to count", []) if too_slight else Placed(words, rows)]
 
 
 def _is_fault(fault: OutsideFault, rounds: int, delay: float | None, scenario: Scenario) -> bool:

@@ -5,41 +5,75 @@ the scenario ran, so they must be few, and must not have taken an event with the
 """
 
 from collections.abc import Collection, Iterator
-from itertools import islice
+from itertools import islice, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.measured import LATE_ORDER
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import PHYSICS, QUIET, Array
+from gridsieve.judge.terms import NEVER, PHYSICS, QUIET, Array
 from gridsieve.judge.verdict import Liar
 from gridsieve.records.faults import lost_disk
 from gridsieve.scenario.model import Event
 
-_MOST_AWAY_S = 2.0  # of the grid's time, in all of an island's outages together
+_MOST_AWAY_S = 2.0  # of the grid's time, in each takeover, and in all other outages together
 _NEVER_RAN = "was not simulated, because of a measured fault"
 
 
-def _outages(setting: Setting, nodes: Array) -> list[range]:
+class _Outage(NamedTuple):
+    rounds: range
+    is_takeover: bool  # the next epoch then has all that is still in force
+
+    def took(self, start: int, until: int) -> bool:
+        """Whether an event or a profile's row that moves the grid was not run in full."""
+        if self.is_takeover:
+            return start in self.rounds and until <= self.rounds.stop
+        return start in self.rounds or until in self.rounds
+
+    def took_from_a_node(self, start: int, until: int) -> bool:
+        """An event's end may be a step of its own, such as a restart on an empty disk."""
+        return until in self.rounds or self.took(start, until)
+
+
+def _spells(setting: Setting, nodes: Array) -> list[range]:
     whole = np.asarray(nodes.all(axis=1) & ~setting.timeline.thinned)
     return [range(*span) for span in setting.timeline.spells(whole)]
 
 
+def _outages(setting: Setting, nodes: Array) -> list[_Outage]:
+    """A restart is listed with at least one round. If a takeover skipped none, that one ran."""
+    case, found = setting.case, []
+    epochs = case.run.cell_of(case.island.name).epochs
+    ends = {later.first_round: one.until for one, later in reversed([*pairwise(epochs)])}
+    for spell in _spells(setting, nodes):
+        first = min((at for at in ends if spell.start < at <= spell.stop), default=None)
+        if first is None or spell.start < min(ends[first], first - 1):
+            found.append(_Outage(spell, False))
+        elif rounds := range(max(spell.start, ends[first]), spell.stop):
+            seconds = len(rounds) * case.settings.round_ms / 1000
+            found.append(_Outage(rounds, seconds <= _MOST_AWAY_S))
+    return found
+
+
 def unrun_events(setting: Setting) -> set[int]:
     """The events that began or ended while it had no plant, or while a node of theirs was dead."""
-    timeline = setting.timeline
+    timeline, found = setting.timeline, set()
     outages = _outages(setting, timeline.plantless)
     dead = {
         name: _outages(setting, timeline.unrecorded[:, [node]])
         for node, name in enumerate(setting.graph.names)
     }
-    return {
-        hit.number
-        for hit in setting.case.hits
-        for outage in outages + ([] if hit.event.kind.moves_grid else dead.get(hit.node, []))
-        if hit.start in outage or hit.until in outage
-    }
+    for hit in setting.case.hits:
+        if hit.event.kind.moves_grid:
+            is_unrun = any(one.took(hit.start, hit.until) for one in outages)
+        else:
+            own = outages + dead.get(hit.node, [])
+            is_unrun = any(one.took_from_a_node(hit.start, hit.until) for one in own)
+        if is_unrun:
+            found.add(hit.number)
+    return found
 
 
 def unrun_row(setting: Setting) -> int | None:
@@ -48,12 +82,15 @@ def unrun_row(setting: Setting) -> int | None:
     return min((at for outage in outages for at in _first_changes(setting, outage)), default=None)
 
 
-def _first_changes(setting: Setting, outage: range) -> Iterator[int]:
-    """Of each profile that has one in these rounds."""
+def _first_changes(setting: Setting, outage: _Outage) -> Iterator[int]:
+    """Of each profile that has one in these rounds, unless that row was run after them."""
     for series in setting.case.settings.series:
         rounds, values = np.frombuffer(series.rounds, np.intc), np.frombuffer(series.values)
         changes = rounds[np.diff(values, prepend=np.nan) != 0]
-        yield from changes[(outage.start <= changes) & (changes < outage.stop)][:1].tolist()
+        later: list[int] = changes[changes >= outage.rounds.start][:2].tolist()
+        start, until, *_ = *later, NEVER, NEVER
+        if start in outage.rounds and outage.took(start, until):
+            yield start
 
 
 def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:
@@ -68,7 +105,7 @@ def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:
 
 def _due_until(setting: Setting) -> int:
     """The island's end. That is where its host ended, if it was given a ``stop`` of its own."""
-    case, outages = setting.case, _outages(setting, setting.timeline.away)
+    case, outages = setting.case, _spells(setting, setting.timeline.away)
     is_meant = any(host.asked_to_stop for host in case.run.hosts if host.islands)
     if is_meant and outages and outages[-1].stop == case.rounds:
         return outages[-1].start
@@ -77,7 +114,7 @@ def _due_until(setting: Setting) -> int:
 
 def _of_a_rig(setting: Setting) -> list[str]:
     """A rig that stays away has cut the run short, and one that was mostly away left no test."""
-    case, outages = setting.case, _outages(setting, setting.timeline.plantless)
+    case, outages = setting.case, _spells(setting, setting.timeline.plantless)
     if outages and outages[-1].stop == case.rounds:
         return [f"{case.island.name} was without its rig from round {outages[-1].start} to the end"]
     if 2 * (away := sum(map(len, outages))) > case.rounds:
@@ -88,21 +125,21 @@ def _of_a_rig(setting: Setting) -> list[str]:
 def _of_a_host(setting: Setting, end: int) -> list[str]:
     """Short rounds can make a whole run shorter than 2 s, so most of them must have run, too."""
     case = setting.case
-    outages = [one for one in _outages(setting, setting.timeline.away) if one.start < end]
-    away = sum(map(len, outages))
-    seconds = away * case.settings.round_ms / 1000
-    if seconds <= _MOST_AWAY_S and away <= max(end - away, QUIET):
+    outages = [one for one in _outages(setting, setting.timeline.away) if one.rounds.start < end]
+    away, round_s = sum(len(one.rounds) for one in outages), case.settings.round_ms / 1000
+    others = sum(len(one.rounds) for one in outages if not one.is_takeover)
+    if others * round_s <= _MOST_AWAY_S and away <= max(end - away, QUIET):
         return []
     return [
-        f"{case.island.name} was away for {seconds:g} s of the grid's time, so its scenario did "
-        f"not run in full: {away} of {end} rounds, the first of them {outages[0].start}"
+        f"{case.island.name} was away for {away * round_s:g} s of the grid's time, so its scenario "
+        f"did not run in full: {away} of {end} rounds, the first of them {outages[0].rounds.start}"
     ]
 
 
 def _lost_isolations(setting: Setting, liars: Collection[Liar]) -> Iterator[str]:
     """No promise is due once every disk is gone. But the scenario did not ask for that."""
     lossy = [one for one in setting.case.faults if one.kind == "restart" and lost_disk(one.detail)]
-    for outage in _outages(setting, setting.timeline.unrecorded):
+    for outage in _spells(setting, setting.timeline.unrecorded):
         round = outage.start
         wiped = {one.node for one in lossy if one.start < outage.stop and round < one.until}
         for liar in liars if len(wiped) == setting.graph.size else ():
@@ -136,7 +173,7 @@ class _Absences:
         self._untold = {(fault.start, fault.node) for fault in late}
         self._plantless = _outages(setting, timeline.plantless)
         self._away = {
-            name: _outages(setting, timeline.away[:, [node]])
+            name: [one.rounds for one in _outages(setting, timeline.away[:, [node]])]
             for node, name in enumerate(setting.graph.names)
         }
 
@@ -148,8 +185,8 @@ class _Absences:
         if event.kind.stops:  # its row is the record of its signal
             return False
         if event.kind.moves_grid:
-            steps = [at for at in (hit.start, hit.until) if at < self._end]
-            return any(at in outage for outage in self._plantless for at in steps)
+            steps = [at if at < self._end else NEVER for at in (hit.start, hit.until)]
+            return any(outage.took(*steps) for outage in self._plantless)
         due = range(hit.start, min(hit.until, self._end))
         away = sum(len(range(max(due.start, o.start), min(due.stop, o.stop))) for o in outages)
         if (hit.number, node) in self._unheard and any(

@@ -26,3 +26,9 @@ def blur(noise: _Noise) -> _Noise:
     """How far what is left of the noise can put a steadied value off."""
     result: _Noise = noise * (SIGMAS / math.sqrt(_FEWEST))
     return result
+
+
+def bridged(values: Array) -> Array:
+    """A round without a row has the values of the last one with."""
+    result: Array = np.nan_to_num(np.where(np.isnan(values), windows.last_known(values), values))
+    return result

@@ -1,4 +1,8 @@
-"""A rig's loads, as its readings show them. Whoever is at the bench can move them at any time."""
+"""A rig's loads. Whoever is at the bench can move them at any time.
+
+Only a load that its own ammeter has recorded is a stir. What the other readings show may be a load
+or a grid that rings, so it can cast doubt on a failure, and never excuses one.
+"""
 
 import math
 from collections.abc import Iterator
@@ -10,9 +14,10 @@ import numpy as np
 
 from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
-from gridsieve.judge.readings import blur, steadied
+from gridsieve.judge.readings import blur, bridged, steadied
 from gridsieve.judge.responses import Response, slopes_kw, unexplained
-from gridsieve.judge.terms import PHYSICS, SIGMAS, Array
+from gridsieve.judge.terms import PHYSICS, QUIET, SIGMAS, Array
+from gridsieve.scenario import rigs
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Scenario
 
@@ -49,12 +54,26 @@ def held_to(read: Readings, unsure: Array | float) -> _Sign:
     return _Sign(low, high, np.resize(unsure, low.shape[1]))
 
 
+def _load_steps_kw(settings: Scenario) -> Array:
+    """By ``Island.points``: the step of its load's ammeter, or 0 if it has none."""
+    island = settings.islands[0]
+    steps = rigs.load_steps(settings.rig) if settings.rig else {}
+    amperes = [steps.get(point.partition("/")[2], 0.0) for point in island.points]
+    return np.array([each * island.volts / 1000 for each in amperes])
+
+
 class RigLoads(Loads):
     """What a bus draws beyond its stated loads counts as a constant current."""
 
     def __init__(
-        self, settings: Scenario, grid: StatedGrid, stated: Conditions, read: Readings
+        self,
+        settings: Scenario,
+        grid: StatedGrid,
+        stated: Conditions,
+        own: dict[str, Array],
+        read: Readings,
     ) -> None:
+        """``own`` has the columns of the table ``own_loads``, if there is one."""
         self._settings, self._grid, self._read = settings, grid, read
         self._timeout_s = settings.rig.timeout_s if settings.rig else 0.0
         self._lines = grid.laplacian(stated.line_closed[0])
@@ -68,19 +87,35 @@ class RigLoads(Loads):
         self._unsure_share = 2 * SIGMAS * grid.sheet.current_noise + grid.ammeter_step
         self._mean = at[:, grid.is_bus].mean(axis=1, keepdims=True)
         self._slopes_kw = slopes_kw(grid, stated, more_kw, np.nan_to_num(at, nan=1))
-        load, least, most = (
-            np.column_stack([kw, kw.sum(axis=1)]) / grid.smallest_kw
-            for kw in (found.load_kw, *self._slopes_kw)
-        )
         self._blur = SIGMAS * float(grid.voltage_noise.max())
-        response = Response(np.hstack([at, self._mean]), least, most, self._blur)
-        self._drawn = _Sign(load, load, unsure_kw / grid.smallest_kw, (response,))
-        self._limits = held_to(read, self._unsure_share)
+        self._recorded = [held_to(read, self._unsure_share)]
+        step_kw = _load_steps_kw(settings)
+        if own:
+            self._recorded.append(self._of_loads(at, *self._metered(own["current_kw"], step_kw)))
         super().__init__(grid, found)
+        signs = chain([self._of_loads(at, more_kw, unsure_kw)], self._carried_beyond())
+        self.shown = reduce(np.maximum, (sign.swing(QUIET) for sign in signs))  # a stir, by all
+        if not own or ((step_kw == 0) & stated.load_kw.any(axis=0)).any():
+            self.untold = self.shown
 
     def moved(self, before: int) -> Array:
-        signs = chain([self._drawn, self._limits], self._carried_beyond())
-        return reduce(np.maximum, (sign.swing(before) for sign in signs))
+        return reduce(np.maximum, (sign.swing(before) for sign in self._recorded))
+
+    def _of_loads(self, at: Array, kw: Array, unsure_kw: Array) -> _Sign:
+        """By bus, and then for their sum."""
+        load, least, most = (
+            np.column_stack([each, each.sum(axis=1)]) / self._grid.smallest_kw
+            for each in (kw, *self._slopes_kw)
+        )
+        response = Response(np.hstack([at, self._mean]), least, most, self._blur)
+        return _Sign(load, load, unsure_kw / self._grid.smallest_kw, (response,))
+
+    def _metered(self, own_kw: Array, step_kw: Array) -> tuple[Array, Array]:
+        """As ``_drawn_beyond``, by the loads' ammeters. Each may be as noisy as any other."""
+        grid = self._grid
+        noise = np.where(step_kw > 0, (grid.sheet.current_noise * grid.rating_kw).max(), 0)
+        unsure_kw = 2 * blur(noise) + step_kw
+        return bridged(steadied(own_kw, noise)), np.append(unsure_kw, unsure_kw.sum())
 
     def _drawn_beyond(self, at: Array, slope_kw: Array) -> tuple[Array, Array]:
         """What each bus's converter and lines bring it beyond its stated loads.
@@ -100,8 +135,7 @@ class RigLoads(Loads):
         noise = np.linalg.norm(weights, axis=1)
         steps = sums @ (grid.ammeter_step @ self._rating)
         steps += np.abs(sums @ lines) @ grid.voltage_step
-        shown = steadied((drawn - self._stated_kw) @ sums.T, noise)
-        shown = np.nan_to_num(np.where(np.isnan(shown), windows.last_known(shown), shown))
+        shown = bridged(steadied((drawn - self._stated_kw) @ sums.T, noise))
         more, total = shown[:, :-1], shown[:, -1:]
         more += (total - more.sum(axis=1, keepdims=True)) * rating / rating.sum()
         return more, 2 * blur(noise) + steps

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridsieve.judge import hosts
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
@@ -22,9 +23,10 @@ class Setting:
         self.case = case
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
-        homes = {node: at for at, host in enumerate(case.run.hosts) for node in host.nodes}
-        home = np.array([homes.get(name, -1) for name in self.graph.names])
-        self.between_hosts = (home[self.graph.observer] != home[self.graph.subject]) & case.live
+        self.between_hosts = np.zeros(len(self.graph.observer), bool)  # at any time
+        for homes in hosts.placements(case.run, case.island.name) if case.live else ():
+            home = np.array([homes.get(name, -1) for name in self.graph.names])
+            self.between_hosts |= home[self.graph.observer] != home[self.graph.subject]
         self.start_up = START_UP * case.live
         kinds = ((hit.start, hit.event.kind) for hit in case.hits)
         attacks = (start for start, kind in kinds if kind.compromises or kind.attacks)

@@ -24,6 +24,7 @@ class Splits:
             return
         grid = self._setting.grid
         labels, dead = chunk.sections.labels[chunk.new], chunk.sections.dead[chunk.new]
+        tripped = dead & ~chunk.switched_off[chunk.new]
         lacking_kw = unserved_kw(chunk)
         known = np.asarray(chunk.bus_present[chunk.new].all(axis=1, keepdims=True))
         lacking = in_parts(np.zeros(labels.shape) if lacking_kw is None else lacking_kw, known)
@@ -31,13 +32,18 @@ class Splits:
         thinned = self._setting.timeline.thinned[chunk.stretch[chunk.new], None]
         loads_kw = np.sum([kw[chunk.new].clip(0) for kw in chunk.stated[:3]], axis=0)
         lacking += in_parts(loads_kw, dead & thinned & ~known)
-        changes = ((labels[1:] != labels[:-1]) | (dead[1:] != dead[:-1])).any(axis=1)
+        state = np.hstack([labels, dead, tripped])
+        changes = (state[1:] != state[:-1]).any(axis=1)
         for first, stop in pairwise([0, *(np.flatnonzero(changes) + 1).tolist(), len(labels)]):
             if not labels[first].any():
                 continue
             members = (labels[first] == np.unique(labels[first])[:, None]) & grid.is_bus
             sections = [
-                Section(np.compress(own, grid.names).tolist(), bool(dead[first, own.argmax()]))
+                Section(
+                    np.compress(own, grid.names).tolist(),
+                    bool(dead[first, own.argmax()]),
+                    tripped=bool(tripped[first, own.argmax()]),
+                )
                 for own in members
             ]
             split = Split(chunk.start + first, chunk.start + stop, sections)

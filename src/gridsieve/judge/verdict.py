@@ -13,7 +13,7 @@ THINNED_WORDS: Final = "these rounds were thinned for the budget of disk"  # of 
 _EXIT_CODES: Final = {"broken": 1, "inconclusive": 3, "failed": 4}  # the gravest first
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
-Cause = Literal["overload", "held", "unseen", "weak_lines", "step"]
+Cause = Literal["overload", "held", "unseen", "weak_lines", "step", "tripped"]
 Fate = Literal["isolated", "left_out", "noticed", "unnoticed", "out_of_reach"]
 
 _RANKS: Final[list[Status]] = ["not_exercised", "held", "inconclusive", "broken"]
@@ -165,7 +165,7 @@ class Balance(Struct, kw_only=True):
     charged: float
     battery_losses: float
     line_losses: float
-    unaccounted: float  # with dynamics, as the end of each round stands for all of it
+    unaccounted: float  # what dynamics hide within rounds, and what relays were late to shed
 
 
 class Energy(Struct, kw_only=True, omit_defaults=True):
@@ -181,8 +181,9 @@ class Section(Struct):
     """Buses that closed lines join."""
 
     buses: list[str]  # by full name
-    dead: bool  # the scenario leaves it no source
+    dead: bool  # it has no source
     unserved_kwh: float = 0.0
+    tripped: bool = False  # it is dead only because relays have tripped
 
 
 class Split(Struct):
@@ -191,6 +192,27 @@ class Split(Struct):
     round: int
     until: int
     sections: list[Section]
+
+
+class Trip(Struct, kw_only=True):
+    """The opening of an overcurrent relay, or of an isolated converter's cut-out."""
+
+    part: str  # a converter's full name, or those of a line's ends
+    bus: str  # that converter, or the line's start
+    round: int  # the first in which it was open
+    until: int | None = None  # the round in which a `restore` or a reinstatement closed it
+    amperes: float | None = None  # the most while its time ran; None if those rows are missing
+    limit_a: float | None = None  # None for a cut-out
+    after: str | None = None  # the part whose trip it followed
+    cause: Cause | None = None  # why the controllers could not have prevented it
+
+    @property
+    def is_cut_out(self) -> bool:
+        return self.limit_a is None
+
+    @property
+    def preventable(self) -> bool:
+        return self.cause is None and self.amperes is not None
 
 
 class Liar(Struct, kw_only=True):
@@ -206,6 +228,7 @@ class Liar(Struct, kw_only=True):
     isolated_by: int  # how many of those marked it `hijacked`
     left_out_by: int  # how many marked it `hijacked`, `faulty` or `suspect`
     rounds_to_isolation: int | None  # until the last of them; None if one never did
+    rounds_to_disconnection: int | None = None  # until its cut-out opened
     rounds_to_left_out: int | None = None  # the same, for any of the three verdicts
     fate: Fate = "unnoticed"  # isolated or left out by all of them, noticed by some, or by none
 
@@ -298,6 +321,7 @@ class IslandVerdict(Struct, kw_only=True):
     policy: str = ""
     energy: Energy | None = None
     splits: list[Split] = []
+    trips: list[Trip] = []  # by round
 
 
 class Expectation(Struct):
@@ -366,6 +390,10 @@ class Verdict(Struct, kw_only=True):
     @property
     def incident_count(self) -> int:
         return len(self.incidents) + self.unlisted_incidents
+
+    @property
+    def trips(self) -> list[Trip]:
+        return [trip for island in self.islands for trip in island.trips]
 
     def dead_sections(self) -> list[tuple[Split, Section]]:
         """Those with the most energy not served come first."""

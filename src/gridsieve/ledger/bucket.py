@@ -40,6 +40,10 @@ class BucketStore(Store):
     async def has(self, name: Name) -> bool:
         return await asyncio.to_thread(self._has, name)
 
+    async def shrink(self, name: Name, value: bytes) -> None:
+        with self._failing():
+            await asyncio.to_thread(self._bucket.put, str(name), value, use_multipart=False)
+
     def _has(self, name: Name) -> bool:
         with self._failing(), suppress(FileNotFoundError):
             self._bucket.head(str(name))

@@ -13,8 +13,8 @@ from gridsieve.errors import InputError
 from gridsieve.ledger.store import LEDGER, Count, Damaged, Name, Voter, WriterId
 
 VERSION: Final = 1
-_MAGIC = b"GSLG"
-_LEAD = len(_MAGIC) + 4
+MAGIC = b"GSLG"
+_LEAD = len(MAGIC) + 4
 
 Positive = Annotated[int, Meta(ge=1, lt=1 << 32)]
 Voters = Annotated[list[Voter], Meta(max_length=5)]
@@ -58,7 +58,6 @@ class Start(_Entry, frozen=True):
     terms: dict[str, str]  # what all hosts must agree on, such as digests of the user's files
     sizes: Annotated[list[Positive], Meta(max_length=100_000)]  # each island's controllers
     spread: Positive = 1  # the hosts that are to share an island
-    payload: bytes = b""
     voters: Voters = []
 
 
@@ -66,6 +65,8 @@ class Join(_Entry, frozen=True):
     voter: Voter
     capacity: Positive  # the controllers that it can run at full pace
     keepers: Voters = []  # the voters on its first segment
+    index: Count = 0  # among the hosts of its command line
+    name: str = ""  # of its machine, as it stands there
 
 
 class Order(_Entry, frozen=True):
@@ -104,7 +105,10 @@ class End(_Entry, frozen=True):
 
 
 class Fence(_Entry, frozen=True):
-    """The writer's log has its tombstone at ``end``. One that leaves enters this itself."""
+    """The writer's log has its tombstone at ``end``. One that leaves enters this itself.
+
+    So does one whose log has lost its keepers. It needs no tombstone, as it publishes no more.
+    """
 
     writer: WriterId
     end: Count
@@ -115,6 +119,13 @@ class Strand(_Entry, frozen=True):
     """The writer is silent, and its log cannot be fenced. The verdict need not wait for it."""
 
     writer: WriterId
+
+
+class Note(_Entry, frozen=True):
+    """A small fact that all hosts must know. The protocol does not look into it."""
+
+    topic: str
+    payload: bytes
 
 
 class ChangeVoters(_Entry, frozen=True):
@@ -137,6 +148,7 @@ Entry = (
     | End
     | Fence
     | Strand
+    | Note
     | ChangeVoters
     | Verdict
 )
@@ -177,4 +189,4 @@ def _decode(name: Name, value: bytes, decoder: "msgpack.Decoder[Content]") -> Co
 
 
 def _lead(body: bytes | memoryview) -> bytes:
-    return _MAGIC + crc32(body).to_bytes(4)
+    return MAGIC + crc32(body).to_bytes(4)

@@ -34,6 +34,13 @@ class FolderStore(Store):
     async def has(self, name: Name) -> bool:
         return await asyncio.to_thread(self._has, name)
 
+    async def shrink(self, name: Name, value: bytes) -> None:
+        await asyncio.to_thread(self._shrink, name, value)
+
+    def _shrink(self, name: Name, value: bytes) -> None:
+        with self._folder(name, make=False) as folder, _draft(folder, value) as draft:
+            os.rename(draft, str(name.number), src_dir_fd=folder, dst_dir_fd=folder)
+
     def _has(self, name: Name) -> bool:
         with suppress(FileNotFoundError), self._folder(name, make=False) as folder:
             os.lstat(str(name.number), dir_fd=folder)
@@ -97,8 +104,9 @@ def _parts(name: Name) -> tuple[str, str]:
     return name.series, str(name.number // _PER_FOLDER)
 
 
-def _link_draft(folder: int, file_name: str, value: bytes) -> bool:
-    """False if the name was taken."""
+@contextmanager
+def _draft(folder: int, value: bytes) -> Iterator[str]:
+    """The name of a synced file with this value, for the length of the block."""
     draft = folders.DRAFT + os.urandom(12).hex()
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)
     try:
@@ -106,15 +114,23 @@ def _link_draft(folder: int, file_name: str, value: bytes) -> bool:
             file.write(value)
             file.flush()
             os.fsync(descriptor)
-        os.link(draft, file_name, src_dir_fd=folder, dst_dir_fd=folder)
-    except OSError as error:
-        if os.stat(draft, dir_fd=folder).st_nlink == 2:  # NFS has lost the answer to the link
-            return True
-        if isinstance(error, FileExistsError):
-            return False
-        raise
+        yield draft
     finally:
-        os.unlink(draft, dir_fd=folder)
+        with suppress(FileNotFoundError):
+            os.unlink(draft, dir_fd=folder)
+
+
+def _link_draft(folder: int, file_name: str, value: bytes) -> bool:
+    """False if the name was taken."""
+    with _draft(folder, value) as draft:
+        try:
+            os.link(draft, file_name, src_dir_fd=folder, dst_dir_fd=folder)
+        except OSError as error:
+            if os.stat(draft, dir_fd=folder).st_nlink == 2:  # NFS has lost the answer to the link
+                return True
+            if isinstance(error, FileExistsError):
+                return False
+            raise
     return True
 
 
@@ -137,16 +153,25 @@ class FolderSpool:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        folders.make(folder)
 
     async def save(self, name: Name, value: bytes) -> None:
-        await asyncio.to_thread(folders.replace, self._path(name), value)
+        await asyncio.to_thread(self._save, name, value)
+
+    async def get(self, name: Name) -> bytes | None:
+        with suppress(FileNotFoundError):
+            return await asyncio.to_thread(self._path(name).read_bytes)
+        return None
 
     async def drop(self, name: Name) -> None:
         await asyncio.to_thread(self._path(name).unlink, missing_ok=True)
 
     async def load(self) -> dict[Name, bytes]:
         return await asyncio.to_thread(self._load)
+
+    def _save(self, name: Name, value: bytes) -> None:
+        if name.number == 0:
+            folders.make(self._folder)
+        folders.replace(self._path(name), value)
 
     def _load(self) -> dict[Name, bytes]:
         found = {}

@@ -15,7 +15,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import MachineError
 from gridsieve.ledger.registers import (
     Accept,
     Ballot,
@@ -26,18 +26,21 @@ from gridsieve.ledger.registers import (
     Register,
     Reply,
     Request,
+    Shrink,
     Value,
     is_quorum,
     vote,
 )
 from gridsieve.ledger.state import KEEPERS, VOTERS, Ledger
-from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store, Voter
+from gridsieve.ledger.store import LEDGER, OWN_DISK_S, KeepersGone, Name, NoMajority, Store, Voter
 
 _FIRST = Name(LEDGER, 0)
 _BALLOTS = 8  # that one call tries against other proposers
 _BACKOFF_S = 0.01
 _COPIES = 4  # of one log's segments, that a repair asks for at once
+_FEW = 5  # hosts that are asked for an entry that its voters do not give
 _CHILDREN = 5  # that follow the ledger through one host
+_HEARD_S = 2.0  # an answer shows for so long that a host is there
 _HEARSAY_S = 1.5  # an older word that there is no new entry sends a host to the voters
 
 Replies = dict[str, Reply]  # by host
@@ -73,6 +76,7 @@ class HostsStore(Store):
         self._current_at = -math.inf  # when the voters last had no entry that this disk lacks
         self._parent: tuple[int, str | None] = 0, None  # as of so many entries
         self._failure: OSError | None = None  # of this host's disk
+        self._heard: dict[str, tuple[Voter, float]] = {}  # by host: who last answered, and when
         self._asking: set[asyncio.Task[None]] = set()
 
     async def answer(self, request: Request) -> Reply:
@@ -94,32 +98,40 @@ class HostsStore(Store):
     async def create(self, name: Name, value: bytes) -> bytes:
         name.check_size(len(value))
         voters = await self._voters(name)
-        own = Value(value, voters, [] if name.series == LEDGER else self._keepers(name.series))
+        own = Value(value, voters, [] if name.series == LEDGER else self._next(name, voters))
         is_own = name.series != LEDGER and self._ledger.writers[name.series].join.voter == self._me
         if is_first_try := is_own and name.number >= self._untried.get(name.series, 0):
             self._untried[name.series] = name.number + 1
         try:
             chosen = await self._propose(name, own, is_first_try)
-        except NoMajority:  # it may have been chosen long ago, by voters that have gone since
+        except NoMajority as error:  # it may have been chosen by voters that have gone since
             if (found := await self._search(name)) is None:
+                if is_own and _now() < self._current_at + 2 * _HEARSAY_S:
+                    raise KeepersGone(str(error), error.silent) from None
                 raise
             chosen = found
         return await self._note(name, chosen)
 
     async def get(self, name: Name) -> bytes | None:
         if self._failure is not None:  # the others may need its vote, so it must not linger
-            raise SimulatorError(f"this host can no longer vote: {self._failure}")
+            raise MachineError(f"this host can no longer vote: {self._failure}")
         value = await self._find(name)
         return None if value is None else await self._note(name, value)
 
     async def fetch(self, name: Name) -> bytes:
         return await self._note(name, await self._fetch(name))
 
+    async def shrink(self, name: Name, value: bytes) -> None:
+        """A host that does not answer keeps the larger value."""
+        chosen = replace(await self._fetch(name), data=value)
+        hosts = (one.host for one in chosen.voters + self._keepers(name.series))
+        await self._ask(hosts, Shrink(self._run(name), name, chosen), lambda _: False)
+
     async def first_voters(self) -> list[Voter]:
         hosts = self._hosts[:VOTERS]
         replies = await self._ask(hosts, Read("", _FIRST), lambda _: False)
         if missing := [host for host in hosts if host not in replies]:
-            raise NoMajority(f"no answer from {', '.join(missing)}")
+            raise NoMajority("too few hosts answer to begin a run", missing)
         return [replies[host].voter for host in sorted(hosts)]
 
     async def repair(self) -> None:
@@ -131,6 +143,15 @@ class HostsStore(Store):
                 await self._repair(logs.popleft())
 
         await asyncio.gather(*(work() for _ in range(KEEPERS)))
+
+    def needs(self, host: str) -> bool:
+        """Whether this host has yet to move its log's votes, or copy logs, before that one goes."""
+        for writer in self._ledger.on_host(self._me.host):
+            voters = self._newest.get(writer.id, (0, writer.join.keepers))[1]
+            if host in (one.host for one in voters) and voters != self._keepers(writer.id):
+                return True
+        ends = ((log, self._ledger.writers[log].end or 0) for log in self._logs_to_keep())
+        return any(self._copied.get(log, 0) < end for log, end in ends)
 
     async def close(self) -> None:
         for task in self._asking:
@@ -152,10 +173,19 @@ class HostsStore(Store):
             self._copied[log] = numbers.stop
 
     def _run(self, name: Name) -> str:
-        return "" if name == _FIRST or not self._ledger.entries else self._ledger.start.author
+        return run_of(name, self._ledger.start.author if self._ledger.entries else "")
 
     def _keepers(self, log: str) -> list[Voter]:
         return self._ledger.keepers(self._ledger.writers[log].host)
+
+    def _next(self, name: Name, voters: list[Voter]) -> list[Voter]:
+        """A log moves to its keepers once enough of them answer. They may be dead, and unfenced."""
+        keepers = self._keepers(name.series)
+        heard = {host: voter for host, (voter, at) in self._heard.items() if _now() < at + _HEARD_S}
+        if keepers == voters or is_quorum(keepers, heard):
+            return keepers
+        self._send((one.host for one in keepers), Read(self._run(name), name))
+        return voters
 
     def _logs_to_keep(self) -> list[str]:
         if self._to_keep[0] != len(self._ledger):
@@ -164,7 +194,12 @@ class HostsStore(Store):
         return self._to_keep[1]
 
     def _everybody(self) -> list[str]:
-        return [*self._hosts, *(writer.host for writer in self._ledger.live())]
+        return list(dict.fromkeys([*self._hosts, *(one.host for one in self._ledger.live())]))
+
+    def _a_few(self) -> list[str]:
+        """Every host keeps the entries. If all asked all when the voters lag, none would answer."""
+        hosts = self._everybody()
+        return self._random.sample(hosts, min(_FEW, len(hosts)))
 
     async def _voters(self, name: Name) -> list[Voter]:
         if name == _FIRST:  # no disk or start is known yet, so all must agree
@@ -181,7 +216,7 @@ class HostsStore(Store):
     async def _note(self, name: Name, chosen: Value) -> bytes:
         """Every host keeps the entries that it reads, so it has them before it can be a voter."""
         if name.series == LEDGER:
-            await self.answer(Copy(self._run(name), name, chosen))
+            await self._ask_own_disk(Copy(self._run(name), name, chosen))
         elif name.number >= self._newest.get(name.series, (0, []))[0]:
             self._newest[name.series] = name.number + 1, chosen.next_voters
         return chosen.data
@@ -193,17 +228,28 @@ class HostsStore(Store):
 
     async def _find(self, name: Name) -> Value | None:
         """On this disk, or else where it should be."""
-        own = (await self.answer(Read(self._run(name), name))).register
-        if own.chosen:
-            return own.value
+        if own := _chosen(await self._ask_own_disk(Read(self._run(name), name))):
+            return own
         if name.series != LEDGER:
             keepers = self._keepers(name.series)
             latest = self._newest.get(name.series, (0, []))[1]
             hosts = (one.host for one in keepers + latest)
             return await self._settle(name, await self._read(hosts, name, keepers))
-        if name == _FIRST or name.number > len(self._ledger):
+        if name == _FIRST:
+            return await self._search(name, self._hosts[:VOTERS])
+        if name.number > len(self._ledger):
             return await self._search(name)
         return await self._next_entry(name)
+
+    async def _ask_own_disk(self, request: Request) -> Replies:
+        """One that hangs is as a host that is silent, and must hold up no order."""
+        replies: Replies = {}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(OWN_DISK_S):
+                replies = await self._ask([self._me.host], request, bool)
+        if self._failure is not None:
+            raise self._failure
+        return replies
 
     async def _next_entry(self, name: Name) -> Value | None:
         """The hosts form a tree, so that the voters' work does not grow with the fleet."""
@@ -217,7 +263,7 @@ class HostsStore(Store):
                     return None
         replies = await self._read((voter.host for voter in voters), name, voters)
         if not (_chosen(replies) or _is_quorum(voters, replies)):
-            replies = await self._read(self._everybody(), name)
+            replies |= await self._read(self._a_few(), name)
         elif _highest(replies).value is None:
             self._current_at = asked_at
         return await self._settle(name, replies)
@@ -229,8 +275,14 @@ class HostsStore(Store):
             self._parent = len(self._ledger), hosts[place] if place >= 0 else None
         return self._parent[1]
 
-    async def _search(self, name: Name) -> Value | None:
-        return await self._settle(name, await self._read(self._everybody(), name))
+    async def _search(self, name: Name, likely: Iterable[str] = ()) -> Value | None:
+        if name.series == LEDGER:
+            return await self._settle(name, await self._read([*likely, *self._a_few()], name))
+        # New keepers may make a quorum that lacks it, while the slowest has it.
+        replies = await self._read((one.host for one in self._keepers(name.series)), name)
+        return _chosen(replies) or await self._settle(
+            name, await self._read(self._everybody(), name)
+        )
 
     async def _read(
         self, hosts: Iterable[str], name: Name, voters: list[Voter] | None = None
@@ -288,9 +340,9 @@ class HostsStore(Store):
         replies = await self._ask((voter.host for voter in voters), request, is_enough)
         self._ballot = max([self._ballot, *(one.register.promised[0] for one in replies.values())])
         if not is_enough(replies):
-            silent = ", ".join(one.host for one in voters if one.host not in replies)
-            cause = f"no answer from {silent}" if silent else "most of their disks were replaced"
-            raise NoMajority(f"too few hosts can decide {request.name}: {cause}")
+            if silent := [one.host for one in voters if one.host not in replies]:
+                raise NoMajority("too few hosts answer to confirm anything", silent)
+            raise NoMajority("too many of the hosts' disks were replaced to confirm anything")
         return replies
 
     async def _ask(
@@ -321,6 +373,7 @@ class HostsStore(Store):
                     reply = await (
                         self.answer(request) if is_here else self._network.ask(host, request)
                     )
+                    self._heard[host] = reply.voter, _now()
             finally:
                 # Two names may lead to one machine, which must not vote twice.
                 deliver((host, reply if reply and reply.voter.host == host else None))
@@ -329,6 +382,11 @@ class HostsStore(Store):
             self._asking.add(task := asyncio.create_task(ask(host)))
             task.add_done_callback(self._asking.discard)
         return len(distinct)
+
+
+def run_of(name: Name, run: str) -> str:
+    """Under which a disk keeps that name. Entry 0 names the run, so it is under none."""
+    return "" if name == _FIRST else run
 
 
 def _is_quorum(voters: list[Voter], replies: Replies) -> bool:

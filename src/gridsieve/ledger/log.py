@@ -50,6 +50,7 @@ class _Cut(NamedTuple):
     value: bytes
     at: float
     reports: list[tuple[Report, Progress]]
+    reached: list[Progress]
 
 
 class Log:
@@ -58,8 +59,10 @@ class Log:
     def __init__(self, writer: str, store: Store, spool: Spool, backlog_bytes: int) -> None:
         self.count = self.synced = self.confirmed = 0  # segments
         self.progress: dict[int, Progress] = {}  # by island, as of the last cut
+        self.reached: list[Progress] = []  # as of the last confirmed segment
         # The confirmed reports that call for an entry, each with the end of its segment.
         self.to_enter: deque[tuple[Report, Progress, int]] = deque()
+        self.has_news = asyncio.Event()  # is set when ``to_enter`` grows
         self._writer, self._store, self._spool = writer, store, spool
         self._backlog: deque[_Cut] = deque()
         self._room = backlog_bytes
@@ -70,8 +73,8 @@ class Log:
         name = Name(self._writer, self.count)
         told = [(report, self._advance(report)) for report in reports]
         progress = self.progress | {report.island: new for report, new in told}
-        value = encode(name, Segment(list(progress.values()), payload))
-        self._backlog.append(_Cut(name, value, asyncio.get_running_loop().time(), told))
+        value = encode(name, Segment(reached := list(progress.values()), payload))
+        self._backlog.append(_Cut(name, value, asyncio.get_running_loop().time(), told, reached))
         self.progress, self.count = progress, self.count + 1
         self._room -= len(value)
         self._was_cut.set()
@@ -103,10 +106,11 @@ class Log:
             raise Superseded("the other hosts have taken over from this one")
         self._backlog.popleft()
         self._room += len(cut.value)
-        self.confirmed += 1
+        self.confirmed, self.reached = self.confirmed + 1, cut.reached
         for report, progress in cut.reports:
             if report.breaches or report.state != "running":
                 self.to_enter.append((report, progress, self.confirmed))
+                self.has_news.set()
         if cut.name.number:
             await self._spool.drop(Name(self._writer, cut.name.number - 1))
 

@@ -9,11 +9,12 @@ import math
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.errors import Superseded
 from gridsieve.ledger import placement
 from gridsieve.ledger.entries import (
     Break,
@@ -22,6 +23,7 @@ from gridsieve.ledger.entries import (
     Entry,
     Fence,
     Join,
+    Note,
     Order,
     Progress,
     Release,
@@ -30,16 +32,16 @@ from gridsieve.ledger.entries import (
     Strand,
     Takeover,
     Verdict,
-    decode_entry,
     decode_segment,
     encode,
 )
 from gridsieve.ledger.log import BACKLOG_BYTES, Log, Report, Spool, entomb, is_ended
-from gridsieve.ledger.state import Ledger, Refused, Span, Writer
-from gridsieve.ledger.store import LEDGER, Damaged, Name, NoMajority, Store, Voter
+from gridsieve.ledger.state import Ledger, Span, Writer
+from gridsieve.ledger.store import LEDGER, Damaged, KeepersGone, Name, NoMajority, Store, Voter
 from gridsieve.ledger.watch import Pulse, Watch
 
-_QUIET_TICKS = 3
+_LOOKS = 30  # at another writer's log within the wait, unless a tick is longer
+_QUIET_LOOKS = 3
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,8 @@ class Settings:
     wait_s: float = 30.0  # for a silent writer, while the store answers
     tick_s: float = 0.25  # between two looks at the store
     backlog_bytes: int = BACKLOG_BYTES
+    index: int = 0  # these two are for its ``Join``
+    name: str = ""
 
 
 class Duty(NamedTuple):
@@ -69,15 +73,7 @@ async def read(store: Store, ledger: Ledger) -> None:
         number = len(ledger)
         if (value := await store.get(Name(LEDGER, number))) is None:
             return
-        _learn(ledger, number, value)
-
-
-def _learn(ledger: Ledger, number: int, value: bytes) -> None:
-    if number == len(ledger):  # else another task has read it meanwhile
-        try:
-            ledger.apply(decode_entry(number, value))
-        except Refused as error:
-            raise Damaged(f"entry {number} of the ledger is impossible: {error}") from None
+        ledger.learn(number, value)
 
 
 class Member:
@@ -90,25 +86,34 @@ class Member:
         self.log = Log(self.id, store, spool, settings.backlog_bytes)
         self.trouble: OSError | None = None  # why the last segment could not be published
         self._settings, self._store, self._spool = settings, store, spool
-        self._appending = asyncio.Lock()
-        self._watch = Watch(_QUIET_TICKS * settings.tick_s)
+        self._appending, self._random = asyncio.Lock(), Random(id)
+        self._look_s = max(settings.tick_s, settings.wait_s / _LOOKS)
+        self._watch = Watch(_QUIET_LOOKS * self._look_s)
         self._spooled: dict[Name, bytes] = {}  # by earlier starts on this disk
         self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
-        self._answered_s = 0.0  # the time since joining in which the store has answered
+        self.answered_s = 0.0  # the time since joining in which the store has answered
         self._confirmed_at = -math.inf  # its last segment
-        self._has_relieved = self._is_leaving = False
+        self._has_relieved = self._is_leaving = self._has_company = False
 
-    async def join(self, start: Start) -> None:
-        """Begin this run, or go on with it. One that has its verdict is only read."""
-        deadline = _now() + self._settings.wait_s
-        while True:
-            try:
-                await self._join(start)
-                break
-            except OSError as error:
-                if _now() > deadline:
-                    raise SimulatorError(f"the run's store cannot be used: {error}") from error
-            await asyncio.sleep(self._settings.tick_s)
+    async def begin(self, start: Start) -> None:
+        """Enter this as entry 0, unless there is one. After an ``OSError``, call it again."""
+        ledger = self.ledger
+        await read(self._store, ledger)
+        if not ledger.entries:
+            first = replace(start, voters=await self._store.first_voters())
+            await self._append(lambda: None if ledger.entries else first)
+
+    async def enroll(self) -> None:
+        """Join a run that has begun, unless it has its verdict. Likewise after an ``OSError``."""
+        ledger, me, own = self.ledger, self.me, self._settings
+
+        def next_entry() -> Join | None:
+            if ledger.verdict is not None or self.id in ledger.writers:
+                return None
+            keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
+            return Join(self.id, me, own.capacity, keepers, own.index, own.name)
+
+        await self._append(next_entry)
         await self._survey()
 
     async def run(self) -> Verdict:
@@ -118,6 +123,7 @@ class Member:
         """
         if self.ledger.verdict is not None:
             return self.ledger.verdict
+        self._began_at = _now()
         steps = self.log.sync_next, self._publish, self._follow, self._enter, self._look
         tasks = [asyncio.create_task(self._repeat(step)) for step in steps]
         try:
@@ -138,7 +144,7 @@ class Member:
             own_disk = last is not None and self._on_disk.get(number) == last
             is_wanted = island.successor is not None
             duties[number] = Duty(
-                island.epoch, base, own_disk, island.helpers, island.orders, is_wanted
+                island.epoch, base, own_disk, [*island.helpers], [*island.orders], is_wanted
             )
         return duties
 
@@ -162,6 +168,15 @@ class Member:
         await self._append(next_entry)
         return self.ledger.orders[id]
 
+    async def note(self, topic: str, make: Callable[[Ledger], bytes | None]) -> None:
+        """Enter what ``make`` finds missing, until it finds nothing or this writer is out."""
+
+        def next_entry() -> Note | None:
+            payload = make(self.ledger)
+            return None if payload is None else Note(self.id, topic, payload)
+
+        await self._append_own(next_entry)
+
     async def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         """Returns the run's one verdict, which may be another host's.
 
@@ -179,6 +194,7 @@ class Member:
     def leave(self) -> None:
         """After the last cut. Once all is saved, the writer fences itself, and ``run`` raises."""
         self._is_leaving = True
+        self.log.has_news.set()
 
     @property
     def _writer(self) -> Writer:
@@ -204,34 +220,24 @@ class Member:
                     await self._spool.drop(name)
                 del self._spooled[name]
 
-    async def _join(self, start: Start) -> None:
-        ledger, me = self.ledger, self.me
-        await read(self._store, ledger)
-        if not ledger.entries:
-            first = replace(start, voters=await self._store.first_voters())
-            await self._append(lambda: None if ledger.entries else first)
-        theirs, ours = ledger.start.terms, start.terms
-        if differing := [key for key in theirs | ours if theirs.get(key) != ours.get(key)]:
-            raise InputError(f"the store holds another run: it differs in {', '.join(differing)}")
-
-        def next_entry() -> Join | None:
-            if ledger.verdict is not None or self.id in ledger.writers:
-                return None
-            keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
-            return Join(self.id, me, self._settings.capacity, keepers)
-
-        await self._append(next_entry)
-
     async def _append(self, next_entry: Callable[[], Entry | None]) -> None:
-        """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything."""
+        """Enter what ``next_entry`` makes of the ledger, for as long as it makes anything.
+
+        Hosts that lose pause at random, for longer each time, so that they come to take turns.
+        """
+        rivals = 1
         async with self._appending:
             while (entry := next_entry()) is not None:
                 self.ledger.check(entry)
                 name = Name(LEDGER, len(self.ledger))
                 value = encode(name, entry)
+                began = _now()
                 standing = await self._store.create(name, value)
-                _learn(self.ledger, name.number, standing)
+                self.ledger.learn(name.number, standing)
                 if standing != value:
+                    rivals = min(2 * rivals, self._settings.hosts)
+                    pause_s = min((_now() - began) * rivals, self._settings.wait_s / 8)
+                    await asyncio.sleep(self._random.uniform(0, pause_s))
                     await read(self._store, self.ledger)
 
     async def _append_own(self, next_entry: Callable[[], Entry | None]) -> None:
@@ -254,6 +260,17 @@ class Member:
             self._count_answered_time()
         except OSError as error:
             self.trouble = error
+            silent_s = _now() - max(self._confirmed_at, self._began_at)
+            if isinstance(error, KeepersGone) and silent_s >= self._settings.wait_s:
+                await self._give_up_log()
+            await asyncio.sleep(self._settings.tick_s)
+
+    async def _give_up_log(self) -> None:
+        """Nobody could fence it, so its islands would be lost. This way they go on elsewhere."""
+        fence = Fence(self.id, self.id, self.log.confirmed, self.log.reached)
+        while self._writer.live and self.ledger.verdict is None:
+            with suppress(OSError):
+                await self._append_own(lambda: self._next_report() or fence)
             await asyncio.sleep(self._settings.tick_s)
 
     def _count_answered_time(self) -> None:
@@ -263,7 +280,7 @@ class Member:
         """
         elapsed_s, self._confirmed_at = _now() - self._confirmed_at, _now()
         is_gap = elapsed_s > self._settings.wait_s / 4
-        self._answered_s += self._settings.tick_s if is_gap else elapsed_s
+        self.answered_s += self._settings.tick_s if is_gap else elapsed_s
 
     async def _follow(self) -> None:
         """Read the ledger. A writer with nothing to log still shows that it lives."""
@@ -272,18 +289,23 @@ class Member:
         for island, progress in list(self.log.progress.items()):
             if not self.ledger.is_current(self.id, progress):
                 del self.log.progress[island]
-        if count == self.log.count == self.log.confirmed and not self._is_leaving:
+        is_idle = count == self.log.count == self.log.confirmed and not self._is_leaving
+        if is_idle and _now() >= self._confirmed_at + self._look_s - self._settings.tick_s:
             self.log.cut(b"")
         with suppress(OSError):
             await read(self._store, self.ledger)
 
     async def _enter(self) -> None:
-        await asyncio.sleep(self._settings.tick_s)
+        self.log.has_news.clear()
         with suppress(OSError):
             is_saved = self._is_leaving and self.log.confirmed == self.log.count
             await self._append_own(self._next_entry)
             if is_saved:
                 await self._fence(self._writer, self.log.count)
+                return
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.tick_s):
+                await self.log.has_news.wait()
 
     def _next_entry(self) -> Entry | None:
         ledger, author = self.ledger, self.id
@@ -295,15 +317,25 @@ class Member:
             wanted = ledger.wanted_voters()
             if wanted != ledger.voters[-1] and self.me in wanted:
                 return ChangeVoters(author, wanted)
+        self._has_company = self._has_company or self._have_all_come()
         if ledger.vacant:
-            has_waited = self._answered_s >= self._settings.wait_s
-            if has_waited or sum(1 for _ in ledger.live()) >= self._settings.hosts:
+            if self._has_company:
                 return Takeover(author, placement.place(ledger))
         elif not self._has_relieved and len(ledger.on_host(self.me.host)) == 1:
-            if moves := placement.relieve(ledger, self._writer):
+            own = self._writer
+            if moves := placement.reinforce(ledger, own) or placement.relieve(ledger, own):
                 return Takeover(author, moves)
             self._has_relieved = True
         return None
+
+    def _have_all_come(self) -> bool:
+        """Or else have been waited for, by this host or by one that has placed islands since."""
+        since = self.ledger.entries[self._writer.joined :]
+        return (
+            self.answered_s >= self._settings.wait_s
+            or len({writer.host for writer in self.ledger.live()}) >= self._settings.hosts
+            or any(isinstance(entry, Takeover) for entry in since)
+        )
 
     def _next_report(self) -> Entry | None:
         """Breaks come first, since an island's owner alone may enter them."""
@@ -334,11 +366,11 @@ class Member:
             one for one in self.ledger.on_host(self.me.host) if one.joined < self._writer.joined
         ]
         before = ((one.id, one.live) for one in self.ledger.before(self._writer))
-        watched = self._watch.widen(before, self._answered_s)
+        watched = self._watch.widen(before, self.answered_s)
         await _each(map(self._succeed, earlier))
         await self._tidy()
         await _each(self._look_at(self.ledger.writers[id], pulse) for id, pulse in watched.items())
-        await asyncio.sleep(self._settings.tick_s)
+        await asyncio.sleep(self._look_s)
 
     async def _look_at(self, writer: Writer, pulse: Pulse) -> None:
         wait_s = self._settings.wait_s

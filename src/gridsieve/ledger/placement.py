@@ -1,5 +1,6 @@
 """Where islands go: each to the hosts that it leaves least loaded for their capacity."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 
 from gridsieve.ledger.entries import Placement
@@ -78,6 +79,23 @@ def relieve(ledger: Ledger, newcomer: Writer) -> list[Placement]:
         loads.add(own, sizes[island])
         placements.append(Placement(island, newcomer.id))
     return placements
+
+
+def reinforce(ledger: Ledger, newcomer: Writer) -> list[Placement]:
+    """A late host with nothing to do joins the smallest crew, if that is short of ``spread``."""
+    crews: dict[frozenset[str], list[Placement]] = defaultdict(list)
+    for number, island in enumerate(ledger.islands):
+        now = island.successor or (island.owner and Placement(number, island.owner, island.helpers))
+        if now:
+            crew = frozenset([now.owner, *now.helpers])
+            crews[crew].append(Placement(number, now.owner, [*now.helpers, newcomer.id]))
+    if any(newcomer.id in crew for crew in crews):
+        return []
+    short = (
+        crew for crew in crews if len(crew) < ledger.start.spread and all(map(ledger.is_live, crew))
+    )
+    smallest = min(short, key=len, default=None)
+    return crews[smallest] if smallest else []
 
 
 def _crews(ledger: Ledger) -> list[list[str]]:

@@ -58,7 +58,13 @@ class Copy(_Request, frozen=True):
     chosen: Value
 
 
-Request = Read | Prepare | Accept | Commit | Copy
+class Shrink(_Request, frozen=True):
+    """The chosen value, without rows that have been given up."""
+
+    chosen: Value
+
+
+Request = Read | Prepare | Accept | Commit | Copy | Shrink
 
 
 class Reply(Struct, frozen=True, array_like=True):
@@ -69,7 +75,7 @@ class Reply(Struct, frozen=True, array_like=True):
 
 def vote(register: Register, request: Request) -> Register:
     """The acceptor. If the register changes, it must be synced before anybody hears of it."""
-    if register.chosen:
+    if register.chosen and not isinstance(request, Shrink):
         return register
     match request:
         case Prepare() if request.ballot > register.promised:
@@ -78,7 +84,7 @@ def vote(register: Register, request: Request) -> Register:
             return Register(request.ballot, request.ballot, request.value)
         case Commit() if register.value is not None and register.accepted >= request.ballot:
             return replace(register, chosen=True)
-        case Copy():
+        case Copy() | Shrink():
             return replace(register, value=request.chosen, chosen=True)
     return register
 
@@ -86,14 +92,15 @@ def vote(register: Register, request: Request) -> Register:
 def is_quorum(voters: list[Voter], answering: Mapping[str, Voter]) -> bool:
     """``answering`` has, by host, who has agreed there.
 
-    A host that has restarted may have an old copy of its disk, and cannot know. So it takes a
-    majority that have not restarted since they became voters, or else every host. Then a host with
-    a new disk is the operator's word that its old one is gone, and half of the disks must remain.
+    A host that has rebooted may have an old copy of its disk, and cannot know. So it takes a
+    majority that remember all their votes, or else every host. Then a host with a new disk is the
+    operator's word that its old one is gone, and half of the disks must remain.
     """
-    unbroken = sum(answering.get(voter.host) == voter for voter in voters)
+    present = [voter for voter in voters if voter.host in answering]
+    unbroken = sum(answering[voter.host].remembers(voter) for voter in present)
     if 2 * unbroken > len(voters):
         return True
-    if not all(voter.host in answering for voter in voters):
+    if present != voters:
         return False
     disks = sum(voter.disk in ("", answering[voter.host].disk) for voter in voters)
     return 2 * disks >= len(voters)

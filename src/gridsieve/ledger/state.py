@@ -14,6 +14,7 @@ from gridsieve.ledger.entries import (
     Entry,
     Fence,
     Join,
+    Note,
     Order,
     Placement,
     Progress,
@@ -22,8 +23,9 @@ from gridsieve.ledger.entries import (
     Strand,
     Takeover,
     Verdict,
+    decode_entry,
 )
-from gridsieve.ledger.store import Voter
+from gridsieve.ledger.store import Damaged, Voter
 
 VOTERS = 5  # on an entry
 KEEPERS = 3  # the voters on a segment
@@ -85,6 +87,14 @@ class Writer:
     def host(self) -> str:
         return self.join.voter.host
 
+    @property
+    def index(self) -> int:
+        return self.join.index
+
+    @property
+    def name(self) -> str:
+        return self.join.name
+
 
 class Ledger:
     """The entries that one host has read so far. They may be behind the store, but never wrong."""
@@ -94,6 +104,7 @@ class Ledger:
         self.islands: list[Island] = []
         self.writers: dict[str, Writer] = {}
         self.orders: dict[str, Order] = {}
+        self.notes: dict[str, list[Note]] = {}  # by topic
         self.vacant: set[int] = set()  # the islands that wait for an owner
         self.verdict: Verdict | None = None
         self.voters: list[list[Voter]] = [[]]  # by entry, up to the next one
@@ -176,12 +187,22 @@ class Ledger:
                 self._fence(self.writers[entry.writer], entry)
             case Strand():
                 self._retire(self.writers[entry.writer])
+            case Note():
+                self.notes.setdefault(entry.topic, []).append(entry)
             case ChangeVoters():
                 voters = entry.voters
             case Verdict():
                 self.verdict = entry
         self.entries.append(entry)
         self.voters.append(voters)
+
+    def learn(self, number: int, value: bytes) -> None:
+        """Apply what a store holds, unless that has been done meanwhile."""
+        if number == len(self):
+            try:
+                self.apply(decode_entry(number, value))
+            except Refused as error:
+                raise Damaged(f"entry {number} of the ledger is impossible: {error}") from None
 
     def is_current(self, writer: str, progress: Progress) -> bool:
         """Whether it tells of an epoch that this writer still owns."""

@@ -2,6 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from typing import Annotated, Final
 
 from msgspec import Meta, Struct
@@ -9,6 +10,7 @@ from msgspec import Meta, Struct
 from gridsieve.errors import InputError
 
 LEDGER: Final = "ledger"
+OWN_DISK_S: Final = 1.0  # a host waits so long for its own copy of an entry, which others have
 LARGEST_ENTRY: Final = 16 << 20
 LARGEST_SEGMENT: Final = 128 << 20
 _ID = "[0-9a-f]{16}"
@@ -25,6 +27,14 @@ class Damaged(InputError):
 
 class NoMajority(ConnectionError):
     """Too few of the disks that decide a name answer. They may be gone for good."""
+
+    def __init__(self, words: str, silent: Iterable[str] = ()) -> None:
+        super().__init__(words)
+        self.silent = list(silent)  # those hosts
+
+
+class KeepersGone(NoMajority):
+    """They are those of a log, and the ledger's voters do answer."""
 
 
 class Name(Struct, frozen=True, array_like=True):
@@ -49,9 +59,15 @@ class Name(Struct, frozen=True, array_like=True):
 class Voter(Struct, frozen=True, array_like=True):
     """One start of a host on one disk."""
 
-    host: str
+    host: str  # its place among the hosts, which another machine may take
     disk: str
     start: str  # it outlasts a writer that is fenced, so that the host keeps its vote
+    line: str = ""  # it shares this with the earlier starts whose votes its disk surely has
+
+    def remembers(self, earlier: "Voter") -> bool:
+        """Whether it surely has every vote that the other has given."""
+        same_line = (self.line or self.start) == (earlier.line or earlier.start)
+        return same_line and self.disk == earlier.disk
 
 
 class Store(ABC):
@@ -77,6 +93,13 @@ class Store(ABC):
         if (value := await self.get(name)) is None:
             raise FileNotFoundError(f"the store does not show {name}")
         return value
+
+    async def shrink(self, name: Name, value: bytes) -> None:
+        """Put in a confirmed segment's place the same without some rows, to free their room.
+
+        Readers may get either from then on, and a store need not do it.
+        """
+        return
 
     async def first_voters(self) -> list[Voter]:
         """For a new run. A store that the hosts share needs none."""

@@ -1,4 +1,4 @@
-"""What sets limits and loads by the plant's own state: batteries, MPPT and relays.
+"""What sets limits and loads by the plant's own state: batteries, MPPT, ramps and relays.
 
 They act on the schedule before each round, so any simulated model obeys them. No controller knows
 of them: each sees only that its converter is at a limit. journal/batteries.md has the reasons.
@@ -6,14 +6,14 @@ of them: each sees only that its converter is at a limit. journal/batteries.md h
 
 from __future__ import annotations
 
-from math import ceil, fsum, nan, sqrt
+from math import ceil, fsum, inf, nan, sqrt
 from typing import TYPE_CHECKING, Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.plant.circuit import BROWNOUT, tracked
-from gridsieve.plant.model import State
+from gridsieve.plant.model import AT_CEILING, State
 from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario import equipment as stated
 from gridsieve.scenario.breakers import joined_buses, node_buses
@@ -57,6 +57,22 @@ class Battery:
         """For a round, per unit of its rating."""
         drawn = power / self._one_way if power > 0.0 else power * self._one_way
         self.soc = min(max(self.soc - drawn * self._per_round, 0.0), 1.0)
+
+
+@final
+class Ramp:
+    """Its output can fall at once, as a rectifier forces no current on a bus."""
+
+    def __init__(self, at: int, slot: int, bus: Bus, round_ms: float) -> None:
+        self.at: i64 = at
+        self.slot: i64 = slot
+        self.of_power = bool(bus.mppt)  # whose limits are a power
+        self._step = stated.ramp_step(bus, round_ms)
+        self.ceiling = inf  # for the next round. It starts at rest.
+        self.otherwise = inf  # the ceiling that its converter would have without it
+
+    def follow(self, share: float, voltage: float) -> None:
+        self.ceiling = max(share * voltage if self.of_power else share, 0.0) + self._step
 
 
 @final
@@ -136,6 +152,7 @@ class Equipment:
         self._schedule, self._share_limit = schedule, stated.most_share(scenario)
         self._safe_share = float(scenario.limits.share)
         self._batteries = [Battery(a, s, bus, hours) for a, s, bus in buses if bus.capacity_kwh]
+        self._ramps = [Ramp(a, s, bus, ms) for a, s, bus in buses if bus.ramp_kw_per_s]
         relays = [Relay(a, s, bus, ms, hours) for a, s, bus in buses if bus.shed_below]
         self._relays = sorted(relays, key=lambda relay: -relay.to_open)  # the most important first
         self._outlook = SteadyState(island, [line.ohm for line in island.lines], schedule)
@@ -150,6 +167,7 @@ class Equipment:
         self._slots: i64 = len(buses)
         # Four parts, each by slot: the state of charge after the last round, the two limits within
         # that round, and whether the loads were shed in it. The limits of PV are its power.
+        # A ramp counts only in the rounds in which it holds its converter back.
         self.row = vec[float]([nan] * (3 * len(buses)) + [0.0] * len(buses))
 
     def prepare(self, round: i64) -> None:
@@ -168,6 +186,10 @@ class Equipment:
             schedule.shed(relay.at, relay.is_open)
             row[3 * slots + relay.slot] = 1.0 if relay.is_open else 0.0
         self._limit_sources(1.0)
+        for ramp in self._ramps:
+            ramp.otherwise = schedule.max_share[ramp.at]
+            schedule.max_share[ramp.at] = min(ramp.otherwise, ramp.ceiling)
+            schedule.min_share[ramp.at] = min(schedule.min_share[ramp.at], ramp.ceiling)
         for slot in range(i64(len(self._converters))):
             row[slots + slot] = schedule.min_share[self._converters[slot]]
             row[2 * slots + slot] = schedule.max_share[self._converters[slot]]
@@ -182,21 +204,29 @@ class Equipment:
         for battery in self._batteries:
             battery.give(state.voltage[battery.at] * state.share[battery.at])
             self.row[battery.slot] = battery.soc
+        for ramp in self._ramps:
+            ramp.follow(state.share[ramp.at], state.voltage[ramp.at])
+            if not (ramp.of_power or state.limits[ramp.at] & AT_CEILING):
+                self.row[2 * self._slots + ramp.slot] = ramp.otherwise
         for relay in self._relays:
             at = relay.at
             relay.watch(
                 state.voltage[at] if at < converters else state.bus_voltage[at - converters]
             )
 
-    def resume(self, row: list[float]) -> None:
+    def resume(self, row: list[float], share: list[float], voltage: list[float]) -> None:
         """Carry on from an earlier plant's last ``row``. The relays' timers start again."""
         for battery in self._batteries:
             battery.soc = row[battery.slot]
+        for ramp in self._ramps:
+            ramp.follow(share[ramp.at], voltage[ramp.at])
         for relay in self._relays:
             relay.is_open = row[3 * self._slots + relay.slot] > 0.0
 
     def _limit_sources(self, rounds: float) -> None:
         """Each battery may give what would empty it within so many rounds."""
+        for ramp in self._ramps:
+            self._schedule.narrow(ramp.at, -inf, inf)
         for battery in self._batteries:
             level = max(self._voltage[battery.at], BROWNOUT)
             least, most = battery.least_power(), battery.most_power() / rounds

@@ -1,7 +1,7 @@
 """Users' policies, attacks and plants: the copy of their files, and the processes that run them."""
 
 from gridsieve.plugins.copy import Copy
-from gridsieve.plugins.fixing import attachments, current, digests, fixed, received, stored
+from gridsieve.plugins.fixing import attachments, current, digests, fixed, received, stored, using
 from gridsieve.plugins.hosts import (
     hosted,
     hosting,
@@ -41,4 +41,5 @@ __all__ = [
     "specs",
     "stored",
     "try_out",
+    "using",
 ]

@@ -8,6 +8,7 @@ import fcntl
 import hashlib
 import io
 import os
+import pickle
 import shutil
 import stat
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ from gridsieve.system import folders
 
 MOST_BYTES = 32 << 20  # in all. A file that does not fit is only hashed, and must not change.
 MISSING, OUTPUT = "missing", "output"  # in place of a digest
+STATE = "state"  # the file with a copy's own attributes, once its mirror is in use
 
 Stamp = tuple[int, ...]
 
@@ -108,9 +110,12 @@ class Copy:
             self._fail(f"{path} has changed since the run began, and the run has no copy of it")
         return entry
 
-    def seal(self) -> None:
-        """From now on, to read another file of the user's is an error."""
-        (self.root / "sealed").touch()
+    def seal(self, is_sealed: bool = True) -> None:
+        """While it is sealed, to read another file of the user's is an error."""
+        if is_sealed:
+            (self.root / "sealed").touch()
+        else:
+            (self.root / "sealed").unlink(missing_ok=True)
 
     def entry(self, path: str) -> Entry | None:
         if path not in self._known:
@@ -163,6 +168,9 @@ class Copy:
                 self.note_output(os.fsdecode(path))
         self.outputs = notes
 
+    def count_outputs(self) -> int:
+        return len(os.listdir(self.root / "written"))
+
     def is_output(self, entry: Entry) -> bool:
         if self._is_written(entry.target):
             return True
@@ -191,6 +199,7 @@ class Copy:
 
     def fill_mirror(self) -> None:
         with self._locked():
+            folders.replace(self.root / STATE, pickle.dumps(self), sync=False)
             copied = [entry for entry in self.entries() if entry.is_copied]
             mirror.fill(self.mirror, [(e.path, e.target, self.content(e)) for e in copied])
 

@@ -1,13 +1,12 @@
 """The copy that a thread is working with, and how long it lasts."""
 
-import shutil
 import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-from gridsieve.plugins import archive, named
+from gridsieve.plugins import archive, ending, named
 from gridsieve.plugins.copy import MISSING, OUTPUT, Copy
 from gridsieve.plugins.named import Role
 from gridsieve.runfolder.names import CODE
@@ -38,12 +37,8 @@ def using(copy: Copy | None) -> Iterator[None]:
 def new_copy(parent: Path | None = None) -> Iterator[Copy]:
     """All runs in this block share it, and it takes each file when the first of them needs it."""
     copy = Copy(Path(tempfile.mkdtemp(prefix="gridsieve-copy-", dir=parent)).resolve())
-    try:
-        with using(copy):
-            yield copy
-    finally:
-        copy.hand_back()  # if that fails, the files are still to be had here
-        shutil.rmtree(copy.root, ignore_errors=True)
+    with ending.assured(copy), using(copy):
+        yield copy
 
 
 @contextmanager

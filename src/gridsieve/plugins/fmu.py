@@ -1,4 +1,4 @@
-"""An FMI 2 co-simulation unit as an island's plant, through FMPy.
+"""An FMI 2 or 3 co-simulation unit as an island's plant, through FMPy.
 
 Each instance has a process to itself. See journal/a-process-for-each-fmu.md.
 """
@@ -19,15 +19,16 @@ from fmpy.fmi1 import FMICallException
 from fmpy.fmi2 import fmi2Fatal, fmi2Warning
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
-from gridsieve.plugins.closing import MOST_SNAPSHOT, ClosingPlant
-from gridsieve.plugins.fmu_variables import Values, Variables
+from gridsieve.plant.custom import MOST_SNAPSHOT, CustomPlant, Inputs, Outputs, Setup
+from gridsieve.plugins.fmu_values import Values, write
+from gridsieve.plugins.fmu_variables import Variables
 from gridsieve.system import processes
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
 
 _STEPS = struct.Struct("<Q")  # leads a snapshot, as the unit's time is not its own to keep
+_ASKS_TO_END = 1  # the place of `terminateSimulation` among the results of FMI 3's step
 _MESSAGES = 10  # the last ones of a call that fails are shown
 
 
@@ -37,14 +38,14 @@ def plant_class(file: Path) -> type[CustomPlant]:
         description = fmpy.read_model_description(file, validate=False)
     except Exception as error:
         raise InputError(f"{file} cannot be read as an FMU: {error}") from None
-    if description.fmiVersion != "2.0" or description.coSimulation is None:
-        raise InputError(f"{file} is no FMI 2.0 co-simulation unit. Export it as one")
+    if description.fmiVersion == "1.0" or description.coSimulation is None:
+        raise InputError(f"{file} is no co-simulation unit of FMI 2 or 3. Export it as one")
     if fmpy.platform not in (platforms := fmpy.supported_platforms(file)):
         raise InputError(f"{file} has no binary for {fmpy.platform}, only {', '.join(platforms)}")
     return type(file.stem, (FmuPlant,), {"file": file, "description": description})
 
 
-class FmuPlant(ClosingPlant):
+class FmuPlant(CustomPlant):
     """Stands for the `_Instance` in the other process."""
 
     file: ClassVar[Path]
@@ -94,13 +95,14 @@ class _Instance:
     def instantiate(self, folder: str, variables: Variables, round_s: float) -> None:
         self._variables, self._round_s = variables, round_s
         description = fmpy.read_model_description(folder, validate=False)
-        able = description.coSimulation
+        able, self._is_fmi2 = description.coSimulation, description.fmiVersion == "2.0"
         self._gives_snapshots = able.canGetAndSetFMUstate and able.canSerializeFMUstate
         self.unit = fmpy.instantiate_fmu(
             folder, description, "CoSimulation", debug_logging=True, logger=self._log
         )
 
-    def _log(self, _: object, name: bytes, status: int, category: bytes, text: bytes) -> None:
+    def _log(self, *arguments: Any) -> None:
+        *_, status, _category, text = arguments
         self.messages.append((text or b"").decode(errors="replace").rstrip())
         if status >= fmi2Warning:  # at once, as the unit may abort next
             print(self.messages[-1], file=sys.stderr)
@@ -109,36 +111,40 @@ class _Instance:
         given = self._variables.inputs(inputs)
         if not self._is_initialized:
             self._initialize(given)
-        self._set(given)
-        self.unit.doStep(self._steps * self._round_s, self._round_s)
+        write(self.unit, given)
+        flags = self.unit.doStep(self._steps * self._round_s, self._round_s)
+        if not self._is_fmi2 and flags[_ASKS_TO_END]:
+            self.terminate()
+            raise SimulatorError("the FMU has asked to end the simulation")
         self._steps += 1
         return self._variables.outputs(self.unit)
 
     def _initialize(self, given: Values) -> None:
         """It has its first inputs by then, so that it can start at rest."""
         unit = self.unit
-        unit.setupExperiment(startTime=0.0)
-        self._set(self._variables.start_values)
+        if self._is_fmi2:
+            unit.setupExperiment(startTime=0.0)
+        write(unit, self._variables.start_values)
         unit.enterInitializationMode()
-        self._set(self._variables.other_inputs)
-        self._set(given)
+        write(unit, self._variables.other_inputs)
+        write(unit, given)
         unit.exitInitializationMode()
         self._is_initialized = True
         if self._earlier:
-            state = unit.deSerializeFMUstate(self._earlier)
-            unit.setFMUstate(state)
-            unit.freeFMUstate(state)
+            state = self._on_state("deSerialize" if self._is_fmi2 else "deserialize", self._earlier)
+            self._on_state("set", state)
+            self._on_state("free", state)
 
-    def _set(self, values: Values) -> None:
-        for kind, by_reference in values.items():
-            getattr(self.unit, f"set{kind}")(list(by_reference), list(by_reference.values()))
+    def _on_state(self, verb: str, *arguments: object) -> Any:
+        noun = "FMUstate" if self._is_fmi2 else "FMUState"
+        return getattr(self.unit, verb + noun)(*arguments)
 
     def snapshot(self) -> bytes | None:
         if not self._gives_snapshots:
             return None
-        state = self.unit.getFMUstate()
-        data: bytes = _STEPS.pack(self._steps) + self.unit.serializeFMUstate(state)
-        self.unit.freeFMUstate(state)
+        state = self._on_state("get")
+        data: bytes = _STEPS.pack(self._steps) + self._on_state("serialize", state)
+        self._on_state("free", state)
         self._gives_snapshots = len(data) <= MOST_SNAPSHOT
         return data if self._gives_snapshots else None
 
@@ -151,7 +157,8 @@ class _Instance:
         self.free()
 
     def free(self) -> None:
-        self.unit.fmi2FreeInstance(self.unit.component)
+        free = self.unit.fmi2FreeInstance if self._is_fmi2 else self.unit.fmi3FreeInstance
+        free(self.unit.component)
 
 
 _instance = _Instance()  # only a unit's own process uses it

@@ -1,7 +1,8 @@
 """Which of an FMU's variables stands for which of an island's, and what each of them may be given.
 
 They have the names of the fields of ``Inputs`` and ``Outputs``, with Modelica's indexes:
-``voltage_v[1]`` is the first bus's voltage. The rules are those of FMI 2.0, section 2.2.7.
+``voltage_v[1]`` is the first bus's voltage. The rules are those of FMI 2.0, section 2.2.7,
+and of FMI 3.0, section 2.4.7.
 """
 
 import math
@@ -13,9 +14,8 @@ import msgspec
 
 from gridsieve.errors import SimulatorError
 from gridsieve.plant.custom import Inputs, Outputs, Setup
-from gridsieve.plugins.plants import stated_inputs
-
-Values = dict[str, dict[int, Any]]  # by the type in the setter's name, and by value reference
+from gridsieve.plugins.fmu_values import Scalar, Slot, Values, read, scalars
+from gridsieve.plugins.plant_inputs import stated_inputs
 
 
 class _Unit(NamedTuple):
@@ -33,22 +33,25 @@ _BASE_UNITS = ("kg", "m", "s", "A", "K", "mol", "cd")
 _PREFIXES = {"": 1.0, "u": 1e-6, "m": 1e-3, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
 _NO_UNIT = (None, "", "1", "-")
 
-_TYPES = {"Real": float, "Integer": int, "Enumeration": int, "Boolean": bool, "String": str}
-_C_INT = range(-(2**31), 2**31)
+_REALS = ("Real", "Float32", "Float64")
+_INTEGERS = {f"Int{bits}": range(-(2 ** (bits - 1)), 2 ** (bits - 1)) for bits in (8, 16, 32, 64)}
+_INTEGERS |= {f"UInt{bits}": range(2**bits) for bits in (8, 16, 32, 64)}
+_INTEGERS["Integer"] = _INTEGERS["Int32"]
+_TYPES: dict[str, type] = {"Boolean": bool, "String": str}
+_TYPES |= dict.fromkeys(_REALS, float) | dict.fromkeys(_INTEGERS, int)
 _OPTIONS = ("names", "parameters")
 
 
 class _Port(NamedTuple):
     name: str
-    kind: str
-    reference: int
+    slot: Slot
     bounds: tuple[float, float]
     factor: float = 1.0  # with the offset, these turn its values into gridsieve's unit
     offset: float = 0.0
 
     def put(self, value: float, values: Values) -> None:
-        own = self._real(value) if self.kind == "Real" else value
-        if values.setdefault(self.kind, {}).setdefault(self.reference, own) != own:
+        own = self._real(value) if self.slot.kind in _REALS else value
+        if values.setdefault(self.slot, own) != own:
             raise SimulatorError(f"the FMU's {self.name} stands for two values, which now differ")
 
     def _real(self, value: float) -> float:
@@ -70,7 +73,7 @@ class Variables:
         self._inputs: dict[str, dict[int, _Port]] = {}  # by field and index
         self._outputs: dict[str, list[_Port]] = {}
 
-        variables = {one.name: one for one in description.modelVariables}
+        variables = {one.name: one for one in scalars(description)}
         units = {one.name: one.baseUnit for one in description.unitDefinitions}
         names, parameters = (setup.options.get(key, {}) for key in _OPTIONS)
         for key in setup.options.keys() - _OPTIONS:
@@ -90,20 +93,20 @@ class Variables:
             elif any(found.values()) or field not in Outputs._field_defaults:
                 self._outputs[field] = [_port(field, name, found[name], units) for name in found]
         for name, value in parameters.items():
-            variable = variables[name]
-            values = self.other_inputs if variable.causality == "input" else self.start_values
-            kind = "Integer" if variable.type == "Enumeration" else variable.type
-            values.setdefault(kind, {})[variable.valueReference] = _start_value(variable, value)
+            scalar = variables[name]
+            is_input = scalar.variable.causality == "input"
+            values = self.other_inputs if is_input else self.start_values
+            values[scalar.slot] = _start_value(scalar, value)
 
     def _add_inputs(
         self, field: str, found: dict[str, Any], units: dict[str, Any], parameters: dict[str, Any]
     ) -> None:
         self._inputs[field] = {}
         is_needed = field == "setpoint_v"
-        for index, (name, variable) in enumerate(found.items()):
-            if variable is None and not is_needed:
+        for index, (name, scalar) in enumerate(found.items()):
+            if scalar is None and not is_needed:
                 continue
-            port = _port(field, name, variable, units)
+            port, variable = _port(field, name, scalar, units), scalar.variable
             role = variable.variability, variable.causality
             if port.name in parameters:
                 raise SimulatorError(
@@ -135,12 +138,11 @@ class Variables:
 
 
 def _read(unit: Any, ports: list[_Port]) -> Any:
-    if not (references := [port.reference for port in ports]):
-        return []
-    if ports[0].kind == "Boolean":
-        return list(map(bool, unit.getBoolean(references)))
-    values = zip(ports, unit.getReal(references), strict=True)
-    return [value * port.factor + port.offset for port, value in values]
+    values = zip(ports, read(unit, [port.slot for port in ports]), strict=True)
+    return [
+        value * port.factor + port.offset if port.slot.kind in _REALS else bool(value)
+        for port, value in values
+    ]
 
 
 def _name(field: str, index: int) -> str:
@@ -175,14 +177,14 @@ def _require_within(bounds: tuple[float, float], value: float, here: str) -> Non
         raise SimulatorError(f"{here}, whose max is {most:g}")
 
 
-def _port(field: str, name: str, variable: Any, units: dict[str, Any]) -> _Port:
-    if variable is None:
+def _port(field: str, name: str, scalar: Scalar | None, units: dict[str, Any]) -> _Port:
+    if scalar is None:
         raise SimulatorError(f"the FMU has no {name}; see plant_options.names")
-    ours = _UNITS.get(field.rpartition("_")[2])
-    kind = "Real" if ours else "Boolean"
-    port = _Port(variable.name, kind, variable.valueReference, _bounds(variable))
-    if variable.type != port.kind:
-        raise SimulatorError(f"the FMU's {port.name} is {variable.type}, not {port.kind}")
+    ours, variable = _UNITS.get(field.rpartition("_")[2]), scalar.variable
+    kinds = _REALS if ours else ("Boolean",)
+    port = _Port(scalar.name, scalar.slot, _bounds(variable))
+    if variable.type not in kinds:
+        raise SimulatorError(f"the FMU's {port.name} is {variable.type}, not {' or '.join(kinds)}")
     if ours is None or (stated := _attribute(variable, "unit")) in _NO_UNIT:
         return port
     base: Any = units.get(stated)
@@ -195,17 +197,19 @@ def _port(field: str, name: str, variable: Any, units: dict[str, Any]) -> _Port:
     raise SimulatorError(f"the FMU's {port.name} is in {stated}, and no multiple of {ours.symbol}")
 
 
-def _start_value(variable: Any, given: object) -> object:
-    here = f"plant_options.parameters gives {given!r} to {variable.name}"
+def _start_value(scalar: Scalar, given: object) -> object:
+    here, variable = f"plant_options.parameters gives {given!r} to {scalar.name}", scalar.variable
     has_start = variable.initial in ("exact", "approx") or variable.causality == "input"
     if variable.variability == "constant" or not has_start:
         raise SimulatorError(f"{here}, whose value the FMU does not let anybody set")
+    if variable.causality == "structuralParameter" or scalar.slot.kind not in _TYPES:
+        raise SimulatorError(f"{here}, but a structural or binary one must be set before export")
     value: Any = None
-    kind = _TYPES[variable.type]
+    kind = _TYPES[scalar.slot.kind]
     with suppress(msgspec.ValidationError):
         number = int(given) if isinstance(given, bool) else given
         value = str(given) if kind is str else msgspec.convert(number, kind, strict=False)
-    if value is None or (kind is int and value not in _C_INT):
+    if value is None or (kind is int and value not in _INTEGERS[scalar.slot.kind]):
         raise SimulatorError(f"{here}, which no {variable.type} can hold")
     _require_within(_bounds(variable), value, here)
     items = [int(item.value) for item in getattr(variable.declaredType, "items", ())]

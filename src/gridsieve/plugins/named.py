@@ -20,6 +20,7 @@ from gridsieve.scenario.model import Scenario
 
 _SCRIPT = re.compile(r"\.(py|sh|js|lua|pl|rb|jl|jar|wasm|elf|so)$")
 _PREFIXES = {"/", "/usr", "/usr/local", sys.prefix, sys.base_prefix}
+_PACKAGES = "/site-packages/", "/dist-packages/", ".dist-info/"
 _SYSTEM = (
     *("/proc/", "/sys/", "/dev/", "/etc/", f"{Path(__file__).parents[1]}/"),
     *(os.path.join(at, name, "") for at in _PREFIXES for name in ("bin", "lib", "lib64", "share")),
@@ -137,7 +138,7 @@ def is_hidden(path: str) -> bool:
 def is_users(path: str) -> bool:
     """Whether a file is from outside the system, gridsieve and all installed packages."""
     is_systems = path.startswith(_SYSTEM) and not path.startswith("/dev/shm/")
-    if is_systems or "/site-packages/" in path or "/dist-packages/" in path:
+    if is_systems or any(part in path for part in _PACKAGES):
         return False
     return _is_not_installed(path)
 

@@ -9,11 +9,11 @@ from typing import Any, TypeVar
 from librt.vecs import vec
 
 from gridsieve.errors import SimulatorError
-from gridsieve.plant.custom import CustomPlant, Inputs, Outputs, Setup
+from gridsieve.plant.custom import MOST_SNAPSHOT, CustomPlant, Inputs, Outputs, Setup
 from gridsieve.plant.grid import Plant
 from gridsieve.plant.model import AT_CEILING, AT_FLOOR, Model
-from gridsieve.plugins.closing import MOST_SNAPSHOT, ClosingPlant
 from gridsieve.plugins.loading import failure, load
+from gridsieve.plugins.plant_inputs import inputs_of, rated_amperes
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.scenario.schedule import Schedule
 
@@ -31,32 +31,6 @@ def plant(scenario: Scenario, island: Island) -> Plant:
     return Plant(scenario, island, model)
 
 
-def stated_inputs(island: Island) -> Inputs:
-    """Those that no event or profile has touched."""
-    untouched = Schedule(Scenario(islands=[island]), island)
-    return _inputs(untouched, 0, vec[float]([1.0] * island.size), island.volts, _rated_a(island))
-
-
-def _rated_a(island: Island) -> list[float]:
-    return [kw * (1000 / island.volts) for kw in island.base_kw[: len(island.converters)]]
-
-
-def _inputs(
-    now: Schedule, round: int, setpoints: vec[float], volts: float, rated_a: list[float]
-) -> Inputs:
-    a_per_kw = 1000 / volts
-    return Inputs(
-        round,
-        setpoint_v=[one * volts for one in list(setpoints)[: len(rated_a)]],
-        min_a=[share * full for share, full in zip(now.min_share, rated_a, strict=True)],
-        max_a=[share * full for share, full in zip(now.max_share, rated_a, strict=True)],
-        load_w=[1000 * kw for kw in now.power_kw],
-        load_a=[kw * a_per_kw for kw in now.current_kw],
-        load_siemens=[kw * a_per_kw / volts for kw in now.resistance_kw],
-        closed=[not openings for openings in now.openings],
-    )
-
-
 class CustomModel(Model):
     """Translates between per unit and a ``CustomPlant``, and lets no nonsense through."""
 
@@ -65,7 +39,7 @@ class CustomModel(Model):
         super().__init__(island, self._schedule)
         self.name, self._spec, self._volts = island.name, str(island.plant), island.volts
         self._a_per_kw = 1000 / island.volts
-        self._rated_a = _rated_a(island)
+        self._rated_a = rated_amperes(island)
         self._most_v, self._most_a = _MOST_VOLTAGE * self._volts, _MOST_CURRENT * sum(self._rated_a)
         self._buses = [f"bus {bus.name!r}" for bus in island.bus_order]
         self._converters = self._buses[: len(self._rated_a)]
@@ -82,7 +56,7 @@ class CustomModel(Model):
         self._when = f"in round {round}"
         self.accept_setpoints()
         self._schedule.advance(round)
-        inputs = _inputs(self._schedule, round, self.state.followed, self._volts, self._rated_a)
+        inputs = inputs_of(self._schedule, round, self.state.followed, self._volts, self._rated_a)
         stated = [list(getattr(inputs, name)) for name in _LOADS]
         outputs = self._call(self._plant.step, inputs)
         if not isinstance(outputs, Outputs):
@@ -102,8 +76,7 @@ class CustomModel(Model):
 
     def end(self) -> None:
         self._when = "at its end"
-        if isinstance(self._plant, ClosingPlant):
-            self._call(self._plant.close)
+        self._call(self._plant.close)
 
     def _call(self, function: Callable[..., Result], *arguments: object) -> Result:
         try:

@@ -1,4 +1,4 @@
-"""The bulk of a segment: its rows, notes, stores and snapshots, packed by column.
+"""The bulk of a segment: its rows, notes and stores, packed by column.
 
 Rows, claims, traces and scores are each laid end to end by island and then by node, so that a
 value mostly follows that of the round before, and any islands can be unpacked by themselves.
@@ -20,10 +20,11 @@ from gridsieve.records import layouts, packing, rounding
 from gridsieve.records.parcel import Parcel, Records
 from gridsieve.records.raw import first_round
 from gridsieve.records.rounding import STEP, Floats
-from gridsieve.records.segment import PLANT, Rows, Segment, SegmentKey
+from gridsieve.records.segment import PLANT, Rows, Saved, Segment, SegmentKey
 from gridsieve.system.rounds import NEVER
 
 _FLOAT = np.dtype([("value", "<f8")])
+_SAVED = msgspec.msgpack.Decoder(Saved)
 _STEPS = {"late_ms": rounding.LATE_STEP_MS}
 
 _Columns = dict[str, NDArray[Any]]
@@ -40,7 +41,8 @@ class _Records(msgspec.Struct, array_like=True):
 class _Rest(msgspec.Struct, array_like=True):
     notes: list[tuple[int, bytes]]  # the lines of JSON
     stores: list[tuple[int, int, bytes]]
-    snapshots: list[tuple[int, bytes]]
+    unused: msgspec.Raw = msgspec.Raw(b"\x90")  # older formats have snapshots here
+    saved: list[tuple[int, msgspec.Raw]] = []  # by island, so that each can be read alone
 
 
 class _Bulk(msgspec.Struct, array_like=True):
@@ -73,9 +75,10 @@ def encode(segment: Segment, plant_sizes: Mapping[int, int]) -> bytes:
     traces = _picked(texts, layouts.TRACE_LINE, layouts.TRACE, "node", "to", "event", "round")
     traces, checksums = _number_checksums(traces)
     scores, score_names = _scores(texts)
+    saved = [(one.island, msgspec.Raw(msgspec.msgpack.encode(one))) for one in segment.saved]
     bulk = _Bulk(
         segment.thinned,
-        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, segment.snapshots))),
+        packing.squeeze(msgspec.msgpack.encode(_Rest(notes, segment.stores, saved=saved))),
         _pack(claims, layouts.CLAIM, sizes, rounding.round_claims),
         _pack(traces, layouts.TRACE, (), dict),
         checksums,
@@ -117,6 +120,10 @@ def parcels(
     """Like ``decode``, but by island. Without ``rows``, only the notes in JSON are unpacked."""
     bulk = _bounded(data)
     return _parcels(bulk if rows else _bare(bulk, bulk.tabled), islands, segment)
+
+
+def is_thinned(data: memoryview) -> bool:
+    return bool(msgspec.msgpack.decode(data, type=_Bulk).thinned)
 
 
 def tapes(data: memoryview) -> _Tapes:
@@ -164,7 +171,7 @@ def _parcels(bulk: _Bulk, islands: Container[int], segment: Segment) -> dict[int
     segment.tabled, segment.checkpoints = bulk.tabled, bulk.checkpoints
     rest = msgspec.msgpack.decode(packing.expand(bulk.rest), type=_Rest)
     segment.stores = [store for store in rest.stores if store[0] in islands]
-    segment.snapshots = [snapshot for snapshot in rest.snapshots if snapshot[0] in islands]
+    segment.saved = [_SAVED.decode(saved) for island, saved in rest.saved if island in islands]
     found: dict[int, Parcel] = defaultdict(lambda: Parcel(score_names=bulk.score_names))
     spans = _spans(bulk, islands)
     _add_rows(found, bulk, spans[:, spans[1] != PLANT])

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
+import math
 from contextlib import suppress
-from enum import IntEnum
 from pathlib import Path
 
 import msgspec
@@ -20,7 +20,7 @@ from gridsieve.records.observations import (
 from gridsieve.system import folders
 
 FORMAT = 5
-LAST_MOMENTS_S = 2.0  # a failure takes so much of a log at most, if the backup keeps up
+LAST_MOMENTS_S = 2.0  # a failure takes so much of a helper's records at most
 # Time that waits is real time if it is so close to the wall clock in 99% of its rounds,
 CLOSE_ROUNDS = 2
 MOST_BEHIND_ROUNDS = 25  # and never further behind than this
@@ -35,8 +35,22 @@ class Pace(msgspec.Struct, frozen=True, order=True):
 ON_TIME = Pace(0, 0.0, 1.0)
 
 
+class Epoch(msgspec.Struct, kw_only=True, omit_defaults=True):
+    """The rounds from one start of a cell's controllers until its next."""
+
+    first_round: int
+    until: int  # as far as the store had confirmed it. Whatever was run after that is void.
+    hosts: list[str]  # by seat: the owner, and then its helpers
+    seats: dict[str, int] = {}  # of the nodes that helpers ran
+    lost: list[int] = []  # the seats that did not end in good order
+    started_unix: float | None = None  # what the cell's ``paces`` count from, in these rounds
+
+    def host_of(self, node: str) -> str:
+        return self.hosts[self.seats.get(node, 0)]
+
+
 class Cell(msgspec.Struct):
-    """Hosts that share islands, and so one time. In older releases, all hosts shared one."""
+    """Islands that shared one time throughout. In older releases, hosts did."""
 
     hosts: list[int]
     slowdown: float = 1.0  # over the whole run
@@ -44,6 +58,26 @@ class Cell(msgspec.Struct):
     rounds_run: int = 0  # as far as its logs go
     paces: list[Pace] = []  # empty if the slowdown never changed
     behind: Behind | None = None  # when it was furthest from the wall clock
+    islands: list[str] = []  # older releases have none of these three
+    epochs: list[Epoch] = []
+    interrupted: bool = False  # it ended early, and not by a failure of its own
+
+    def schedule(self) -> list[Pace]:
+        return self.paces or [Pace(0, 0.0, self.slowdown)]
+
+    def seconds_at(self, round: int, round_ms: float) -> float:
+        """From when round 0 was due until this one was."""
+        schedule = self.schedule()
+        pace = schedule[max(1, sum(pace.round <= round for pace in schedule)) - 1]
+        return pace.seconds + (round - pace.round) * round_ms * pace.slowdown / 1000
+
+    def round_at(self, seconds: float, round_ms: float) -> float:
+        """The round at this time after round 0. While it waited for the machine, none passed."""
+        schedule = self.schedule()
+        begun = max(1, sum(pace.seconds <= seconds for pace in schedule))
+        pace = schedule[begun - 1]
+        round = pace.round + (seconds - pace.seconds) / (round_ms * pace.slowdown / 1000)
+        return min(round, schedule[begun].round if begun < len(schedule) else math.inf)
 
 
 class Gone(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -53,27 +87,19 @@ class Gone(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int
     until: int
     last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
+    name: str = ""  # of the host
+    nodes: tuple[str, ...] = ()  # and islands, for their plants. In older releases, all of its own.
+    # Only older releases have these:
     restart: bool = False  # it started again in this round, and nothing says on which disk
     unseen: bool = False  # a log has them after all, but its next start went on without them
 
 
-class Rival(IntEnum):
-    """What another machine may make of a run, if the one that judges it lacks the end of a log."""
-
-    NONE = 0  # no other can say `held` or `broken`, unless it has the end of every log
-    MAY_KNOW_MORE = 1  # likewise, but one may have seen a break, so this one cannot say `held`
-    MAY_DECIDE = 2  # so this one can say neither
-
-
-def no_rival() -> Rival:
-    return Rival.NONE
-
-
 class HostRecord(msgspec.Struct):
     name: str
-    nodes: list[str] = []
-    islands: list[str] = []  # those whose plant it ran
-    lost: bool = False
+    nodes: list[str] = []  # that ran here last
+    islands: list[str] = []  # likewise, their plants
+    lost: bool = False  # it failed, and did not come back
+    # Only older releases have these:
     final: bool = True  # its stores were logged when its last start ended
     left: int | None = None  # the first round that it did not run, if it logged its stores and left
     asked_to_stop: bool = False  # that was why, though the others ran on
@@ -134,7 +160,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     open_ended: bool = False  # then the rounds of the folder's scenario were never planned
     interrupted: bool = True
     asked_to_stop: bool = False  # it was open-ended, or was stopped from its page
-    complete: bool = False  # every host's log was whole, so there is nothing more to gather
+    complete: bool = False  # every log was whole, so there is nothing more to gather
     segments: list[tuple[int, int, int, int]] = []  # else, those that were: see ``to_spans``
     absent: list[str] = []  # the islands whose long tables are not in the folder
     stores: dict[str, str] = {}  # by file, as in the manifest: the digests of those that no log has
@@ -148,17 +174,28 @@ class RunInfo(msgspec.Struct, kw_only=True):
     failed_round: int | None = None  # the first that any of them may have affected
     unbegun: list[tuple[int, str, str]] = []  # injected for after an island's end: at, do, island
     unlisted_round: int | None = None  # from this on, some hosts ran other events than are listed
-    voided: list[Broken] = []  # announced by a host after a stop that it had missed
+    voided: list[Broken] = []  # announced, in rounds that no log here has
     every_event: bool = False  # whatever is gone, a whole log has each event that was obeyed
-    contested: bool = False  # another host may have given a verdict, on records that these lack
-    outvoted: bool = False  # and that one may be `held` or `broken`, so this one is neither
+    contested: bool = False  # in older releases, another host may have given a verdict
     hosts: list[HostRecord] = []
     replay: Replay | None = None  # then all that was measured above is the live run's
 
-    def cell_of(self, host: int) -> Cell:
+    def cell_of(self, island: str) -> Cell:
+        """In older releases, that of its plant's host."""
+        if self.has_epochs:
+            return next((cell for cell in self.cells if island in cell.islands), Cell([]))
+        homes = (at for at, host in enumerate(self.hosts) if island in host.islands)
+        return self.cell_on(next(homes, 0))
+
+    def cell_on(self, host: int) -> Cell:
         own = next((cell for cell in self.cells if host in cell.hosts), None)
         everybody = list(range(len(self.hosts)))
         return own or Cell(everybody, self.slowdown, self.waited, self.rounds_run, self.paces)
+
+    @property
+    def has_epochs(self) -> bool:
+        """Else each node stayed on one host, as in older releases."""
+        return any(cell.epochs for cell in self.cells)
 
     def fail(self, round: int, text: str) -> None:
         self.failures.append(text)
@@ -184,6 +221,10 @@ class PublicKeys(msgspec.Struct):
         """Add the keys that only the other has."""
         for ours, theirs in (self.nodes, other.nodes), (self.operators, other.operators):
             ours |= {name: key for name, key in theirs.items() if name not in ours}
+
+    def of(self, island: str, nodes: list[str]) -> PublicKeys:
+        operators = {island: self.operators[island]} if island in self.operators else {}
+        return PublicKeys({one: self.nodes[one] for one in nodes if one in self.nodes}, operators)
 
     def save(self, out: Path, *, sync: bool = True) -> None:
         folders.replace(out / "keys.json", as_json(self), sync=sync)

@@ -1,19 +1,20 @@
 """The log: files of frames. A frame is one encoded segment.
 
-Any log file may hold frames of any host, in any order and any number of times. A frame that is
+Any log file may hold frames of any stream, in any order and any number of times. A frame that is
 torn or damaged fails its checksum, and is passed over. Files are appended to, and otherwise only
 replaced whole, by one in which frames lack the rows that are thinned or in tables.
 
-Each start of a host appends to a new file; in a virtual run, each island is a host. A frame is,
-in bytes and little-endian:
+Each process appends to new files. A frame is, in bytes and little-endian:
 
     4, 4, 8   ``GSVL``; the CRC-32 and length of what follows these
     2, 16     format; the run's name
-    4, 8, 8   the key: host, first round of this start, number
+    4, 8, 8   the key: stream, epoch and number
     8, 4, 4   its first round; the range of its islands
     8, 8      lengths of the outline and of the bulk
               outline: MessagePack of ``Segment`` in segment.py, in zstd
               bulk: see bulk.py
+
+In a live run, a receipt follows the frames that a store has confirmed together: see mirror.py.
 """
 
 import fnmatch
@@ -39,11 +40,12 @@ from gridsieve.records import bulk, packing
 from gridsieve.records.info import FORMAT
 from gridsieve.records.parcel import Parcel
 from gridsieve.records.raw import FOLDER, LOG_NAMES, first_round
-from gridsieve.records.segment import KeySpan, Segment, SegmentKey
+from gridsieve.records.segment import KeySpan, Segment, SegmentKey, StreamId
 from gridsieve.system import folders
 from gridsieve.system.unpacking import Allowance
 
-_FIRST_FORMAT = 2  # format 1 had no log, and those after 2 differ only in their stores
+_FIRST_FORMAT = 2  # format 1 had no log
+_RECEIPTS = (1 << 32) - 1  # their stream
 _MAGIC = b"GSVL"
 _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its length
 # format, run, key, first round, islands from and to, bytes of the outline, bytes of the raw bulk
@@ -72,6 +74,10 @@ class Head(NamedTuple):
         """Whether its outline and rows are laid out as only ``legacy`` knows them."""
         return self.format == _FIRST_FORMAT
 
+    @property
+    def is_receipt(self) -> bool:
+        return self.key.stream == _RECEIPTS
+
 
 class LogEntry(NamedTuple):
     """An intact frame in a file."""
@@ -86,8 +92,12 @@ class LogEntry(NamedTuple):
         return self._read(whole=True)
 
     def outline(self) -> Segment:
-        """The segment without its rows, notes, stores and snapshots."""
+        """The segment without its rows, notes and stores."""
         return _outline(self._read(whole=False), self.head)
+
+    def packed_outline(self) -> bytes:
+        """Its MessagePack, which an older format has more fields in."""
+        return _packed_outline(self._read(whole=False), self.head)
 
     def _read(self, *, whole: bool) -> bytes:
         with folders.naming(self.path), self.path.open("rb") as file:
@@ -104,7 +114,7 @@ class LogEntry(NamedTuple):
 
 @lru_cache(maxsize=8)
 def _by_key(path: Path, version: object) -> dict[SegmentKey, LogEntry]:
-    return {entry.head.key: entry for entry in entries(path)}
+    return {entry.head.key: entry for entry in entries(path, receipts=True)}
 
 
 class Index(Mapping[SegmentKey, LogEntry]):
@@ -112,13 +122,13 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def __init__(self) -> None:
         self.run = b""
-        self.legacy = False  # whether any of them is
+        self.format = FORMAT
         self._files: dict[Path, int] = {}
         self._paths: list[Path] = []
         self._rows = bytearray()
         self._allowance = Allowance("the log's index")
-        # By host and incarnation, and then by number: its row, or -1.
-        self._places: dict[tuple[int, int], array[int]] = defaultdict(lambda: array("i"))
+        # By stream, and then by number: its row, or -1.
+        self._places: dict[StreamId, array[int]] = defaultdict(lambda: array("i"))
 
     def __len__(self) -> int:
         return len(self._rows) // _PLACED.size
@@ -127,17 +137,21 @@ class Index(Mapping[SegmentKey, LogEntry]):
         return (self._entry(row).head.key for row in range(len(self)))
 
     def __getitem__(self, key: SegmentKey) -> LogEntry:
-        places = self._places.get((key.host, key.incarnation), ())
+        places = self._places.get(key.id, ())
         if not 0 <= key.number < len(places) or places[key.number] < 0:
             raise KeyError(key)
         return self._entry(places[key.number])
 
+    @property
+    def has_legacy(self) -> bool:
+        return self.format == _FIRST_FORMAT
+
     def put(self, entry: LogEntry) -> None:
         (self.run, key, first, islands, *rest), path, offset, size = entry
-        self.legacy |= entry.head.legacy
+        self.format = entry.head.format
         if (file := self._files.setdefault(path, len(self._paths))) == len(self._paths):
             self._paths.append(path)
-        places = self._places[key.host, key.incarnation]
+        places = self._places[key.id]
         more = max(key.number + 1 - len(places), 0)
         self._allowance.spend(size, [more * _PLACE_BYTES])
         places += array("i", [-1]) * more
@@ -149,16 +163,16 @@ class Index(Mapping[SegmentKey, LogEntry]):
 
     def spans(self) -> list[KeySpan]:
         found = []
-        for life, places in sorted(self._places.items()):
+        for id, places in sorted(self._places.items()):
             flips = np.flatnonzero(np.diff(np.array(places) >= 0, prepend=False, append=False))
-            found += [(*life, first, end - first) for first, end in flips.reshape(-1, 2).tolist()]
+            found += [(*id, first, end - first) for first, end in flips.reshape(-1, 2).tolist()]
         return found
 
     def by_round(self, spans: Iterable[KeySpan]) -> Iterator[LogEntry]:
         """These by their first rounds, and then by their keys. All must be here."""
         rows = array("i")
-        for host, incarnation, first, count in sorted(spans):
-            rows += self._places[host, incarnation][first : first + count]
+        for stream, epoch, first, count in sorted(spans):
+            rows += self._places[stream, epoch][first : first + count]
         firsts = np.fromiter((self._entry(row).head.first_round for row in rows), int, len(rows))
         return (self._entry(rows[at]) for at in firsts.argsort(kind="stable"))
 
@@ -176,14 +190,15 @@ class Log:
     It goes on in a new file now and then, so that the earlier ones can be made smaller.
     """
 
-    def __init__(self, folder: Path, host: int, incarnation: int, *, sync: bool = True) -> None:
+    def __init__(self, folder: Path, series: int, *, sync: bool = True) -> None:
+        """The files' names begin with the number of their ``series``."""
         folders.make(folder / FOLDER, sync=sync)
         self._sync = sync
         self._failure: OSError | None = None
         self._paths: list[Path] = []
         self._synced = 0  # files, as far as ``sync`` is concerned
         serial = int.from_bytes(os.urandom(4)) // 2
-        self._begin(folder / FOLDER / f"{host}-{incarnation}-{serial:08x}.log")
+        self._begin(folder / FOLDER / f"{series}-0-{serial:08x}.log")
 
     @property
     def path(self) -> Path:
@@ -250,7 +265,7 @@ def encode(run: str, segment: Segment, plant_sizes: Mapping[int, int] = {}) -> b
     The values of the islands in ``plant_sizes`` are rounded: see rounding.py.
     """
     bare = msgspec.structs.replace(
-        segment, rows=[], notes=[], tapes=[], stores=[], snapshots=[], thinned=[], tabled=0
+        segment, rows=[], notes=[], tapes=[], stores=[], saved=[], thinned=[], tabled=0
     )
     bare.checkpoints = [(island, rounds, b"") for island, rounds, _ in segment.checkpoints]
     outline = packing.squeeze(msgspec.msgpack.encode(bare))
@@ -258,7 +273,7 @@ def encode(run: str, segment: Segment, plant_sizes: Mapping[int, int] = {}) -> b
     rounds = [rows.first_round for rows in segment.rows]
     rounds += [first_round(notes) for _, notes in segment.notes]
     islands = [rows.island for rows in segment.rows] + [notes[0] for notes in segment.notes]
-    islands += [store[0] for store in segment.stores] + [one[0] for one in segment.snapshots]
+    islands += [store[0] for store in segment.stores] + [one.island for one in segment.saved]
     head = _HEAD.pack(
         FORMAT,
         run_id(run),
@@ -272,10 +287,16 @@ def encode(run: str, segment: Segment, plant_sizes: Mapping[int, int] = {}) -> b
     return _framed(head, outline, packed)
 
 
+def receipt(number: int, content: bytes) -> bytes:
+    """A frame that is no segment. ``packed_outline`` gives the content back."""
+    packed = packing.squeeze(content)
+    return _framed(_HEAD.pack(FORMAT, b"", _RECEIPTS, 0, number, 0, 0, 0, len(packed), 0), packed)
+
+
 def with_bulk(frame: bytes, change: Callable[[memoryview], bytes]) -> bytes:
-    """The same segment with less in its bulk. A legacy frame stays as it is."""
+    """The same segment with less in its bulk. A legacy frame or a receipt stays as it is."""
     found = _head(frame)
-    if found.legacy:
+    if found.legacy or found.is_receipt:
         return frame
     end = _START + found.outline_bytes
     packed = change(memoryview(frame)[end:])
@@ -294,6 +315,11 @@ def head(frame: bytes) -> Head:
     if len(frame) < _START or _LEAD.unpack_from(frame) != (_MAGIC, crc32(body), len(body)):
         raise ValueError("a segment is damaged")
     return _head(frame)
+
+
+def outline(frame: bytes) -> Segment:
+    """The segment without its rows, notes and stores."""
+    return _outline(frame, _head(frame))
 
 
 def decode(frame: bytes, islands: Container[int] | None = None) -> Segment:
@@ -319,19 +345,23 @@ def parcels(
     return segment, bulk.parcels(packed, islands, segment, rows)
 
 
+def is_thinned(frame: bytes) -> bool:
+    return bulk.is_thinned(memoryview(frame)[_START + _head(frame).outline_bytes :])
+
+
 def tapes(frame: bytes) -> list[tuple[int, int, bytes]]:
     """The segment's, without unpacking anything else."""
     found = _head(frame)
     return [] if found.legacy else bulk.tapes(memoryview(frame)[_START + found.outline_bytes :])
 
 
-def files(folder: Path, host: int | None = None, but: Collection[str] = ()) -> list[Path]:
+def files(folder: Path, series: int | None = None, but: Collection[str] = ()) -> list[Path]:
     """Without those whose names are in ``but``."""
     try:
         names = set(os.listdir(folder / FOLDER)).difference(but)
     except (FileNotFoundError, NotADirectoryError, PermissionError):
         return []
-    found = fnmatch.filter(names, "*.log" if host is None else f"{host}-*.log")
+    found = fnmatch.filter(names, "*.log" if series is None else f"{series}-*.log")
     return [folder / FOLDER / name for name in sorted(found)]
 
 
@@ -364,7 +394,7 @@ def _is_virtual(*twins: LogEntry) -> bool:
     return any((start := one.outline().start) and start.engine == "virtual" for one in twins)
 
 
-def entries(path: Path, offset: int = 0) -> Iterator[LogEntry]:
+def entries(path: Path, offset: int = 0, *, receipts: bool = False) -> Iterator[LogEntry]:
     """Every intact frame in a log file, from this byte on."""
     with folders.naming(path), path.open("rb") as file:
         end = os.fstat(file.fileno()).st_size
@@ -383,7 +413,8 @@ def entries(path: Path, offset: int = 0) -> Iterator[LogEntry]:
             except InputError as error:
                 raise InputError(f"{path}: {error}") from None
             else:
-                yield LogEntry(found, path, offset, size)
+                if receipts or not found.is_receipt:
+                    yield LogEntry(found, path, offset, size)
                 offset += size
 
 
@@ -402,6 +433,9 @@ def _head(frame: bytes) -> Head:
 
 
 def _outline(frame: bytes, found: Head) -> Segment:
-    outline = frame[_START : _START + found.outline_bytes]
-    outline = upgrade_outline(outline) if found.legacy else packing.expand(outline)
-    return msgspec.msgpack.decode(outline, type=Segment)
+    return msgspec.msgpack.decode(_packed_outline(frame, found), type=Segment)
+
+
+def _packed_outline(frame: bytes, found: Head) -> bytes:
+    packed = frame[_START : _START + found.outline_bytes]
+    return upgrade_outline(packed) if found.legacy else packing.expand(packed)

@@ -1,4 +1,4 @@
-"""A run's mark: what every part, backup and rejoin of one run has in common."""
+"""A run's mark: what every host and epoch of one run has in common."""
 
 import msgspec
 

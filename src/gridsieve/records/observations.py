@@ -214,9 +214,18 @@ class Offered(Seen, frozen=True):
 
 
 class OrderPosted(Seen, frozen=True):
-    """Every worker that runs has the order from this round on."""
+    """Every worker of the island that runs has the injected event from this round on."""
 
     order: int
+    island: int = -1
+
+
+class Prolonged(Seen, frozen=True):
+    """An event was over before the island could run it. It runs from this round on instead."""
+
+    event: int
+    island: int
+    until: int
 
 
 class Broken(OfNode, frozen=True):
@@ -252,10 +261,10 @@ class Mishap(Seen, frozen=True):
     node: str | None = None
     peer: int | None = None  # a host
     planned: bool = False  # it is an event of the scenario, and its kind is the event's ``do``
-    ordinal: int = 0  # how many planned ones before it are the same in all of the above
+    ordinal: int = 0  # only logs of format 4 have it
 
 
-Retold = Isolated | Marked | Mishap  # news that is logged, since host 0 may miss it
+Retold = Isolated | Marked | Mishap  # news, which no verdict rests on
 
 
 # The launcher acts on these, and does not log them as they are.
@@ -271,7 +280,7 @@ class Contact(Seen, frozen=True):
 
 class Failed(Seen, frozen=True):
     text: str
-    superseded: bool = False  # another start of this host has taken over
+    of_the_machine: bool = False  # so another machine would not fail likewise
 
 
 class Snapshot(Seen, frozen=True):
@@ -279,6 +288,15 @@ class Snapshot(Seen, frozen=True):
 
     island: int
     data: bytes | None  # None: it gave none this time
+
+
+class Stored(Seen, frozen=True):
+    """A controller has written these pages of its store."""
+
+    island: int
+    place: int
+    pages: dict[int, bytes]  # by number, each without the zeros at its end
+    is_whole: bool = False  # it has opened the store, whose other pages are blank
 
 
 class Judged(Seen, frozen=True):
@@ -297,6 +315,7 @@ class Thinned(Lasting, frozen=True):
     """An island's judge found nothing in these rounds or near them, and their rows may go."""
 
     island: int
+    saved_round: int = 0  # a segment that has its whole state reaches this round
 
 
 Observation = (
@@ -330,6 +349,7 @@ Observation = (
     | Offered
     | Thinned
     | OrderPosted
+    | Prolonged
     | Broken
     | Note
     | Isolated
@@ -338,6 +358,7 @@ Observation = (
     | Contact
     | Failed
     | Snapshot
+    | Stored
     | Judged
     | CpuSpent
 )

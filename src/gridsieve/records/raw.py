@@ -45,6 +45,7 @@ OLDEST_SAMPLE_ROUNDS: Final = 255  # also stands for an older sample, or none
 PLANT_COLUMNS: Final = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
 PEAK_COLUMNS: Final = ("voltage_min", "voltage_max", "share_min", "share_max")
 OWN_LOAD_COLUMNS: Final = ("power_kw", "current_kw", "resistance_kw")
+PROTECTION_COLUMNS: Final = ("current_a", "over_rounds", "tripped_round")
 EQUIPMENT_COLUMNS: Final = ("soc", "min_share", "max_share", "shed")
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
 CLAIM_START: Final = 8
@@ -141,20 +142,26 @@ def plant_size(island: Island) -> int:
     """The bytes in a ``plant_row``."""
     peaks = len(PEAK_COLUMNS) * len(island.buses) * island.dynamics
     own_loads = len(OWN_LOAD_COLUMNS) * len(island.buses) if island.records_own_loads else 0
-    rest = peaks + own_loads + len(EQUIPMENT_COLUMNS) * len(island.equipped_buses)
+    rest = peaks + own_loads + _equipment_size(island)
     return 8 * (1 + len(PLANT_COLUMNS) * island.size + len(island.plain_buses) + rest)
+
+
+def _equipment_size(island: Island) -> int:
+    protection = len(PROTECTION_COLUMNS) * island.relay_count
+    return protection + len(EQUIPMENT_COLUMNS) * len(island.equipped_buses)
 
 
 def plant_row(round: int, plant: Any) -> bytes:
     """A round of one plant, as float64: round + 1, each column by index, the other buses,
     with dynamics each of ``PEAK_COLUMNS`` in ``Island.bus_order``, of a user's plant each of
-    ``OWN_LOAD_COLUMNS`` likewise, and ``EQUIPMENT_COLUMNS``."""
+    ``OWN_LOAD_COLUMNS`` likewise, ``PROTECTION_COLUMNS`` and ``EQUIPMENT_COLUMNS``."""
     return b"".join([_pack_mark(round + 1), *plant_buffers(plant)])
 
 
 def plant_buffers(plant: Any) -> list[Any]:
     truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
-    return [*truth, plant.bus_voltage, plant.peaks, plant.own_loads, plant.equipment]
+    rest = [plant.bus_voltage, plant.peaks, plant.own_loads, plant.protection, plant.equipment]
+    return [*truth, *rest]
 
 
 def plant_column(row: bytes, name: str, nodes: int) -> list[float]:
@@ -164,9 +171,9 @@ def plant_column(row: bytes, name: str, nodes: int) -> list[float]:
 
 
 def plant_equipment(row: bytes, island: Island) -> list[float]:
-    """The end of a ``plant_row``."""
-    part = Struct(f"<{len(EQUIPMENT_COLUMNS) * len(island.equipped_buses)}d")
-    return list(part.unpack_from(row, len(row) - part.size))
+    """What protection and equipment go on from: a ``plant_row``'s true shares, and its end."""
+    part = Struct(f"<{_equipment_size(island)}d")
+    return [*plant_column(row, "share", island.size), *part.unpack_from(row, len(row) - part.size)]
 
 
 def trace(round: i64, sender: i64, receiver: i64, event: i64, datagram: bytes) -> bytes:

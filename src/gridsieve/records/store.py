@@ -46,7 +46,12 @@ _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no
 _SPARE: Final = 256  # pages kept ready for a write, by moving retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
 _COUNTER_BITS: Final = 32  # of a sequence number
-_DATE_BITS: Final = 24  # of those, to order the writes of one round
+# Bound once, so that a commit looks nothing up.
+_pack_header: Final = _HEADER.pack
+_pack_checksum: Final = _CHECKSUM.pack
+_pack_setpoint: Final = _SETPOINT.pack
+_crc32: Final = crc32
+_SETPOINT_BYTES: Final[int] = _SETPOINT.size
 
 
 class StoredPage(NamedTuple):
@@ -68,9 +73,9 @@ Placed = dict[bytes, list[StoredPage]]  # notices, each with its pages
 
 def _encoded(page: int, part: int, parts: int, sequence: int, round: int, payload: bytes) -> bytes:
     length = len(payload)
-    version = FORMAT if page < SLOTS and length > _SETPOINT.size else 1
-    body = _HEADER.pack(_MAGIC, version, length, page, part, parts, sequence, round) + payload
-    return _CHECKSUM.pack(crc32(body)) + body
+    version = FORMAT if page < SLOTS and length > _SETPOINT_BYTES else 1
+    body = _pack_header(_MAGIC, version, length, page, part, parts, sequence, round) + payload
+    return _pack_checksum(_crc32(body)) + body
 
 
 class Contents(NamedTuple):
@@ -125,15 +130,6 @@ def labels(image: bytes) -> set[int]:
 def count(sequence: int) -> int:
     """Of the writes to a store, up to that one."""
     return sequence % (1 << _COUNTER_BITS)
-
-
-def date(round: int, sequence: int) -> int:
-    """A write's place in time, as a number that a double holds. A wiped store counts anew."""
-    return (round + 1) << _DATE_BITS | sequence % (1 << _DATE_BITS)
-
-
-def round_of(date: int) -> int:
-    return (date >> _DATE_BITS) - 1
 
 
 def trim(image: bytes) -> bytes:
@@ -284,8 +280,8 @@ class Store:
             self._prepare(1)
         if evicted:
             self._archive(evicted)
-        payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
-        payload += self.memory
+        held = len(self._held) + len(fresh) - len(evicted)
+        payload = _pack_setpoint(setpoint, held) + self.memory
         self.sink.write(
             self._slot * PAGE, _encoded(self._slot, 0, 1, self.sequence, round, payload)
         )

@@ -6,10 +6,10 @@ opcodes.py has its bytes. A controller process imports this, so it loads neither
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Annotated, Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from gridsieve.records import opcodes as op
 from gridsieve.scenario.model import Event
@@ -47,6 +47,7 @@ class Boot(Struct, tag=0, array_like=True):
     first_setpoint: float  # committed before it was asked for, unless this is NaN
     found: Found  # before the ``disks``
     disks: list[tuple[str, int]]  # the arguments of each ``Drive.crash``
+    salt: bytes = b""  # of its ``Keys``
 
 
 class PlantBoot(Struct, tag=1, array_like=True):
@@ -57,8 +58,8 @@ class PlantBoot(Struct, tag=1, array_like=True):
 class Order(Struct, tag=2, array_like=True):
     """An injected event, or a new end for a hijack, as it was read before the next round."""
 
-    number: int  # what this start of the host called it
-    rank: Annotated[str, Meta(pattern=r"^\d{1,99}$")]  # it has over 64 bits
+    number: int
+    rank: int
     event: Event
 
 

@@ -21,6 +21,7 @@ from gridsieve.records.raw import (
     OWN_LOAD_COLUMNS,
     PEAK_COLUMNS,
     PLANT_COLUMNS,
+    PROTECTION_COLUMNS,
     RECEIVED,
     ROW_SIZE,
     plant_size,
@@ -32,6 +33,7 @@ from gridsieve.runfolder.blackholes import BlackHoles
 from gridsieve.runfolder.series import Batches, Gaps, Span, batch
 from gridsieve.runfolder.tables import column, numbers, words
 from gridsieve.scenario.model import Island
+from gridsieve.scenario.protection import relays
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _DECODER = msgspec.json.Decoder()
@@ -81,6 +83,7 @@ class IslandRows:
         self._all_buses = column([f"{island.name}/{b.name}" for b in island.bus_order], pa.string())
         equipped = [f"{island.name}/{bus.name}" for bus in island.equipped_buses]
         self._equipped = column(equipped, pa.string())
+        self._relays = column([relay.name for relay in relays(island)], pa.string())
         self._plant_size = plant_size(island)
         self._rows: list[tuple[Records, NDArray[np.int64]]] = []  # with their rounds and nodes
         self._plant_rows: list[tuple[int, memoryview]] = []  # first round and data
@@ -122,9 +125,10 @@ class IslandRows:
         ends = [rows.first_round + len(rows.data) // self._plant_size for rows in parcel.plant]
         return max([parcel.until, *ends])
 
-    def add(self, key: SegmentKey, parcel: Parcel, cut: int = NEVER) -> None:
-        """Nothing counts from round ``cut`` on. Rows of rounds that were taken are ignored."""
-        start, size = max(key.incarnation, self.taken, self._tabled.until), self._plant_size
+    def add(self, key: SegmentKey, parcel: Parcel, counted: range = range(NEVER)) -> None:
+        """Only these rounds count. Rows of rounds that were taken are ignored."""
+        start, cut = max(counted.start, self.taken, self._tabled.until), counted.stop
+        size = self._plant_size
         if (rows := parcel.rows) is not None and (cells := parcel.cells) is not None:
             if parcel.first < start or parcel.until > cut:
                 wanted = (cells[0] >= start) & (cells[0] < cut)
@@ -143,8 +147,8 @@ class IslandRows:
                 known = self._score_names
                 codes = [known.setdefault(name, len(known)) for name in parcel.score_names]
                 own["name"] = np.take(codes, own["name"])
-            counted = own.compress(own["round"] < cut) if parcel.until > cut else own
-            self._records[kind].append((key, counted))
+            kept = own.compress(own["round"] < cut) if parcel.until > cut else own
+            self._records[kind].append((key, kept))
 
     def take(self, stop: int, *, last: bool = False) -> Batches:
         """Each table's rows from the last ``stop`` to this one. Nothing of them is still to come.
@@ -264,6 +268,7 @@ class IslandRows:
             ("buses", self._buses, 1, True),
             ("peaks", self._all_buses, len(PEAK_COLUMNS), island.dynamics),
             ("own_loads", self._all_buses, len(OWN_LOAD_COLUMNS), island.records_own_loads),
+            ("protection", self._relays, len(PROTECTION_COLUMNS), len(self._relays) > 0),
             ("equipment", self._equipped, len(EQUIPMENT_COLUMNS), len(self._equipped) > 0),
         ):
             if not is_recorded:

@@ -19,7 +19,6 @@ from typing import TypeVar
 from gridsieve.errors import InputError
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records.info import saved_info
-from gridsieve.records.segment import AFTER_THE_END
 from gridsieve.runfolder import names
 from gridsieve.runfolder.damage import Damage
 from gridsieve.system import folders
@@ -119,13 +118,13 @@ def require_rows(folder: Path, island: str | None = None) -> None:
 
 def is_outdated(folder: Path) -> bool:
     """Whether the folder's host has rejoined since it was gathered, and so has written stores."""
-    from gridsieve.records import log  # it loads Arrow
+    from gridsieve.legacy.hostlogs.segment import with_rounds  # these load Arrow
+    from gridsieve.records import log
 
     info = saved_info(folder)
-    known = {(host, first) for host, first, _, _ in info.segments} if info else set()
+    known = {span[:2] for span in info.segments} if info else set()
     return bool(known) and any(
-        key.incarnation < AFTER_THE_END and (key.host, key.incarnation) not in known
-        for key in log.index([folder])
+        span[:2] not in known for span in with_rounds(log.index([folder]).spans())
     )
 
 

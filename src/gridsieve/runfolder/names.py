@@ -7,7 +7,6 @@ from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from gridsieve.records import orders
 from gridsieve.records.raw import FOLDER, LOG_NAMES, OPENED, OUTPUTS
 from gridsieve.system import folders
 
@@ -15,7 +14,7 @@ MANIFEST = "manifest.sha256"
 DRAFT = ".gathering"
 TABLES = (
     # Folders of files, by island:
-    *("rounds", "plant", "buses", "peaks", "own_loads", "equipment"),
+    *("rounds", "plant", "buses", "peaks", "own_loads", "protection", "equipment"),
     *("claims", "arrivals", "scores"),
     # Single files:
     *("verdicts", "events", "lies", "links", "faults", "left_out"),
@@ -29,11 +28,14 @@ RECORDS = (
 )
 LOGS = LOG_NAMES
 TABLED = "tabled"
-PART = "part.json"
+PART = "part.json"  # of an older release
 RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
+INJECTED = "injected.hex"  # of an older release
+SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
+OWN_TABLES = "tables"  # that a host makes for the run folder, until that has them
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
-_STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
+_STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early", "[0-9]*/[0-9]*.crashed"
 # What a run keeps in records:
 _KEPT = (
     LOGS,
@@ -43,7 +45,13 @@ _KEPT = (
     OUTPUTS,
     TABLED,
     GIVEN,
-    orders.FILE_NAME,
+    f"{OWN_TABLES}/*/*",
+    f"{OWN_TABLES}/state/*/*/store",
+    "ledger",
+    f"{SPOOL}/*.segment",
+    f"{REGISTERS}*",
+    LABEL,
+    INJECTED,
     f"{folders.DRAFT}*",
     *_STORE_COPIES,
 )

@@ -11,7 +11,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.records.layouts import CLAIMED, HONEST, SENT, SENT_SENSED
-from gridsieve.records.raw import EQUIPMENT_COLUMNS, OWN_LOAD_COLUMNS, PEAK_COLUMNS, PLANT_COLUMNS
+from gridsieve.records.raw import (
+    EQUIPMENT_COLUMNS,
+    OWN_LOAD_COLUMNS,
+    PEAK_COLUMNS,
+    PLANT_COLUMNS,
+    PROTECTION_COLUMNS,
+)
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.scenario.model import Island
@@ -50,6 +56,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
     "buses": {"bus": _TEXT, "voltage": _FLOAT},
     "peaks": {"bus": _TEXT, **dict.fromkeys(PEAK_COLUMNS, _FLOAT)},
     "own_loads": {"bus": _TEXT, **dict.fromkeys(OWN_LOAD_COLUMNS, _FLOAT)},
+    "protection": {"part": _TEXT, **dict.fromkeys(PROTECTION_COLUMNS, _FLOAT)},
     "equipment": {"bus": _TEXT, **dict.fromkeys(EQUIPMENT_COLUMNS, _FLOAT)},
     "claims": {
         "node": _TEXT,
@@ -141,6 +148,7 @@ def write_empty(out: Path, islands: list[Island]) -> None:
 def _tables_of(island: Island) -> list[str]:
     optional = {
         "peaks": island.dynamics,
+        "protection": island.relay_count > 0,
         "equipment": bool(island.equipped_buses),
         "own_loads": island.records_own_loads,
     }

@@ -50,5 +50,6 @@ def peak_of_logs(size: int) -> int:
 
 def _round_bytes(scenario: Scenario, island: Island) -> int:
     size = island.size * _PEAK_BYTES + 2 * len(island.plain_buses) + 2 * len(island.equipped_buses)
+    size += 3 * island.relay_count
     size += len(island.buses) * _DYNAMICS_BYTES * island.dynamics
     return size * (_EXACT_FACTOR if scenario.rig or island.plant else 1)

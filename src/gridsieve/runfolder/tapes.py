@@ -21,6 +21,7 @@ import msgspec
 from msgspec import Struct
 
 from gridsieve.records import tape
+from gridsieve.records.store import StoredPage
 from gridsieve.runfolder import names
 from gridsieve.scenario.model import Event
 from gridsieve.system import folders
@@ -33,13 +34,13 @@ _MOST_BYTES = 1 << 28  # of one piece: no ring holds more between two segments
 
 
 class Start(Struct):
-    """One start of a host that ran a part of the island."""
+    """One host's part of one of the island's epochs."""
 
     first_round: int
     logged: int  # its log has every row before this round, and perhaps some later ones
     ended: bool  # else its host failed, and what it ran after that is lost
-    cut: int  # the first round of its next start
-    liars: list[tuple[int, str, int]]  # what it called a hijack, a liar, and the hijack's index
+    cut: int  # the first round of the next epoch
+    stored: dict[int, list[StoredPage]] = {}  # by place: what it found from such lost rounds
 
 
 class Head(Struct):

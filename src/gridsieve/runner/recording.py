@@ -11,7 +11,6 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from msgspec import json
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
@@ -39,6 +38,7 @@ def record(
     slowdown: float | None = None,
     hosts: Hosts | None = None,
     wait_s: float | None = None,
+    store: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
     source: str | None = None,
@@ -47,14 +47,13 @@ def record(
     drive_rig: bool = False,
     simulate_rig: bool = False,
     resume: bool = False,
-    judging: ExitStack | None = None,
     verdicts: Verdicts | None = None,
 ) -> None:
     """Fill the folder with records. Errors call the scenario `source`.
 
     A virtual run whose folder is thrown away need not `sync`, and may `simulate_rig`. Unless it
     `gathers`, it leaves only its logs.
-    A live run gives its `verdicts` as it goes. Other hosts stand by until `judging` is closed.
+    A live run gives its `verdicts` as it goes. `wait_s` and `store` are for one without `hosts`.
     """
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
@@ -71,49 +70,41 @@ def record(
             "--fail-fast and --no-tables are for live runs, which are judged as they go"
         )
     live_here = engine == "live" and hosts is None
-    if resume and not live_here:
-        raise InputError("--resume is for live runs on one machine")
-    if resume and scenario.rig:
-        raise InputError("--resume: a rig does not stand still while the run is away")
+    if engine == "virtual" and (resume or store):
+        raise InputError("--resume and --store are for live runs: a virtual one is just rerun")
+    if (resume or store) and scenario.rig:
+        flag = "--resume" if resume else "--store"
+        raise InputError(f"{flag}: a rig does not stand still while the run is away")
     checked = replace(scenario, rig=None) if simulate_rig and engine == "virtual" else scenario
     with ExitStack() as exits:
         exits.enter_context(_fixed(scenario))
         precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
         _check_rig(checked, drive_rig)
         scenario = rehearsed(scenario, workers)
-        if not (resume and (out / names.RESUME).exists()):
-            more = _to_resume(scenario, slowdown) if resume else {}
-            exits.enter_context(claim(scenario, out, engine, hosts, sync, more))
         if engine == "virtual":
             from gridsieve.engine import virtual
 
+            exits.enter_context(claim(scenario, out, engine, None, sync))
             _check_room(scenario, out)
-            virtual.run(
+            return virtual.run(
                 scenario, out, workers=workers, progress=progress, sync=sync, gathers=gathers
             )
-        elif hosts is None:
-            from gridsieve.engine.live import launcher
+        from gridsieve.engine.cluster.hosts import Hosts
+        from gridsieve.runner import live, resuming
 
-            (launcher.resume if resume else launcher.run)(
-                scenario,
-                out,
-                slowdown=slowdown,
-                wait_s=wait_s,
-                progress=progress,
-                verdicts=verdicts,
-            )
+        hosts = hosts or Hosts(wait_s=wait_s, store=store)
+        if resume and (out / names.RESUME).exists():
+            resuming.require_same(scenario, out, slowdown, hosts)
         else:
-            from gridsieve.engine.cluster import commands
-
-            commands.run(
-                scenario,
-                out,
-                hosts,
-                slowdown=slowdown,
-                progress=progress,
-                verdicts=verdicts,
-                judging=judging,
-            )
+            more = resuming.first_files(scenario, slowdown) if resume else {}
+            exits.enter_context(claim(scenario, out, engine, hosts, sync, more))
+        live.run(
+            *(scenario, out, hosts),
+            slowdown=slowdown,
+            resume=resume,
+            progress=progress,
+            verdicts=verdicts,
+        )
 
 
 def repeated(
@@ -167,14 +158,6 @@ def _check_room(scenario: Scenario, out: Path) -> None:
     limits.check(workers=0, descriptors=0, folder=out, disk_bytes=size)
 
 
-def _to_resume(scenario: Scenario, slowdown: float | None) -> dict[str, bytes]:
-    """The file with which the same command finds its run again."""
-    from gridsieve.engine.live.resuming import Saved, require_snapshots
-
-    require_snapshots(scenario)
-    return {names.RESUME: json.encode(Saved.of(scenario, slowdown))}
-
-
 def claim(
     scenario: Scenario,
     out: Path,
@@ -192,6 +175,5 @@ def claim(
 
         beside |= plugins.attachments(scenario)
     shared = hosts is not None and hosts.may_use(out, {"scenario.toml", *beside})
-    if not shared:  # from here on it is a run's folder, however soon the run is killed
-        beside["run.json"] = RunInfo(engine=engine).encode()
+    beside["run.json"] = RunInfo(engine=engine).encode()  # however soon the run is killed
     return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)

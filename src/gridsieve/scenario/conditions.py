@@ -35,19 +35,26 @@ class Conditions(NamedTuple):
         return self.power_kw + self.current_kw + self.resistance_kw
 
 
+class Late(NamedTuple):
+    """An event that the plant had late."""
+
+    told: int  # the round in which it was told
+    until: int  # when that ended it. One that came when it was over ran its length from then.
+
+
 def conditions(
-    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, int] = {}
+    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, Late] = {}
 ) -> Conditions:
     """What the plant faces in the rounds from `start` up to, but not including, `stop`.
 
-    ``late`` has, by number, the round in which it was told of each event that came late.
+    ``late`` goes by the events' numbers.
     """
     timely = [
         replace(event, nodes=[], lines=[]) if number in late else event
         for number, event in enumerate(scenario.events)
     ]
     schedule = Schedule(replace(scenario, events=timely), island)
-    coming = sorted((round, number) for number, round in late.items())
+    coming = sorted((one.told, number) for number, one in late.items())
 
     def moves() -> Iterator[int]:
         round = start
@@ -55,7 +62,9 @@ def conditions(
             while coming and coming[0][0] <= round:
                 told, number = coming.pop(0)
                 schedule.advance(told - 1)
-                schedule.apply(number, scenario.events[number])
+                event = scenario.events[number]
+                until = event.until and max(event.until, late[number].until)
+                schedule.apply(number, replace(event, until=until))
             schedule.advance(round)
             yield round
             round = min([schedule.due, *(told for told, _ in coming[:1])])

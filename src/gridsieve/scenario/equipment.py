@@ -1,5 +1,7 @@
 """Batteries, PV with MPPT, and relays that shed loads: their keys and their time."""
 
+from math import inf
+
 from gridsieve.scenario.model import Bus, Island, Scenario, Source
 from gridsieve.scenario.place import Place
 
@@ -14,6 +16,7 @@ NEEDS = {
     "round_trip_efficiency": "capacity_kwh",
     "shed_after_ms": "shed_below",
     "reconnect_after_ms": "shed_below",
+    "trip_after_ms": "trip_above",
 }
 
 
@@ -33,6 +36,11 @@ def most_share(scenario: Scenario) -> float:
     return min(float(scenario.limits.share), 1.0)
 
 
+def ramp_step(bus: Bus, round_ms: float) -> float:
+    """The most that a converter's share can rise in one round."""
+    return (bus.ramp_kw_per_s or inf) * round_ms / 1000 / (bus.rating_kw or 1.0)
+
+
 def round_hours(scenario: Scenario, island: Island) -> float:
     """How much of the island's own time a round stands for: that of its profiles, if they agree."""
     paces = _paces(scenario, island)
@@ -49,10 +57,15 @@ def _paces(scenario: Scenario, island: Island) -> set[float]:
 
 def check(scenario: Scenario, place: Place) -> None:
     for island in scenario.islands:
+        if scenario.rig and island.relay_count:
+            here = Place(place.file, f"island {island.name!r}")
+            raise here.error("trip_above, max_a and trip_isolated_after_ms need a simulated plant")
         for bus in island.equipped_buses:
             here = Place(place.file, f"bus {bus.name!r} of island {island.name!r}")
             if scenario.rig:
-                raise here.error("capacity_kwh, mppt and shed_below need a simulated plant")
+                raise here.error(
+                    "capacity_kwh, mppt, ramp_kw_per_s and shed_below need a simulated plant"
+                )
             if bus.capacity_kwh and bus.rating_kw:
                 _check_capacity(bus.capacity_kwh, bus.rating_kw, here / "capacity_kwh")
         if all(bus.mppt for bus in island.converters):

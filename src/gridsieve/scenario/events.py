@@ -9,7 +9,7 @@ from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import bursts, classes, false_data, islands
 from gridsieve.scenario.attacks import ATTACKS, PLUG_IN, SHAPE_KEYS, VALUES, traits
-from gridsieve.scenario.kinds import KINDS
+from gridsieve.scenario.kinds import KINDS, RESTORABLE
 from gridsieve.scenario.model import Event, Island, without_defaults
 from gridsieve.scenario.place import Place, absolute, shown
 from gridsieve.scenario.waveform import SHAPES
@@ -205,16 +205,24 @@ def check_reinstatements(events: list[Event], place: Place) -> None:
                 )
 
 
-def check_restorable(order: Event, events: list[Event], place: Place) -> None:
-    """Refuse a `restore` of what no earlier event has changed for good."""
-    endless = [e for e in events if e.kind.moves_grid and e.kind.lasts and e.until is None]
+def check_restorable(
+    order: Event, events: list[Event], by_name: Mapping[str, Island], place: Place
+) -> None:
+    """Refuse a `restore` of what has no relay, and no earlier event has changed for good."""
+    endless = [e for e in events if e.do in RESTORABLE and e.until is None]
     earlier = [event for event in endless if event.at <= order.at]
     held = {node for event in earlier for node in event.nodes}
     opened = {frozenset(ends) for event in earlier for ends in event.lines}
+    for name in order.by_island():
+        held |= {f"{name}/{bus.name}" for bus in by_name[name].buses if bus.trip_above}
+        guarded = ((line.start, line.end) for line in by_name[name].lines if line.max_a)
+        opened |= {frozenset(f"{name}/{end}" for end in ends) for ends in guarded}
     for node in (node for node in order.nodes if node not in held):
-        raise (place / "nodes").error(f"{node!r} has no trip or limit without an until to end")
+        cause = f"{node!r} has no trip, limit or cut without an until to end, and no trip_above"
+        raise (place / "nodes").error(cause)
     for a, b in (ends for ends in order.lines if frozenset(ends) not in opened):
-        raise (place / "lines").error(f"no event without an until has opened {a!r} to {b!r}")
+        cause = f"no event without an until has opened {a!r} to {b!r}, and it has no max_a"
+        raise (place / "lines").error(cause)
 
 
 def opened_at_start(lines: list[tuple[str, str]], events: list[Event]) -> list[Event]:

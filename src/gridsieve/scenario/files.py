@@ -125,10 +125,14 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             del island["meters"]
         if island["dynamics"] == scenario.converters.dynamics:  # so it follows an override
             del island["dynamics"]
+        if island["trip_isolated_after_ms"] is None:
+            del island["trip_isolated_after_ms"]
         if island["policy"] is None:
             del island["policy"], island["options"]
         if island["plant"] is None:
-            del island["plant"], island["plant_options"], island["own_loads"]
+            del island["plant"], island["plant_options"]
+        if not island["own_loads"]:
+            del island["own_loads"]
     for table, keys in _SELDOM_GIVEN.items():
         data[table] = {key: one for key, one in data[table].items() if one or key not in keys}
     data["event"] = [without_defaults(event, Event) for event in data["event"]]

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field, structs
 
 from gridsieve.scenario import equipment, limits, shapes
 from gridsieve.scenario.graph import Edge
-from gridsieve.scenario.model import Bus, Droop, Island, Line, Source, Volts
+from gridsieve.scenario.model import Bus, Droop, Island, Line, Size, Source, Volts
 from gridsieve.scenario.place import Place
 
 Degree = Annotated[int, Meta(ge=0, le=limits.LINKS_PER_NODE)]
@@ -30,6 +30,7 @@ class Recipe(Struct, kw_only=True, forbid_unknown_fields=True):
     volts: Volts = 380.0
     droop: Droop = 0.05
     dynamics: bool = False
+    trip_isolated_after_ms: Size | None = None
     policy: str | None = None
     options: dict[str, Any] = {}
     plant: str | None = None
@@ -74,6 +75,7 @@ def island(recipe: Recipe, name: str, seed: int) -> Island:
         name=name,
         volts=recipe.volts,
         droop=recipe.droop,
+        trip_isolated_after_ms=recipe.trip_isolated_after_ms,
         dynamics=recipe.dynamics,
         policy=recipe.policy,
         options=recipe.options,

@@ -17,7 +17,15 @@ from gridsieve.scenario.place import Place, shown
 _WRITTEN_KEYS = ("buses", "lines", "meters", "links")
 KEYS = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
 _PLUG_IN_KEYS = ("policy", "options", "plant", "plant_options")
-_SHARED_KEYS = ("name", "count", "volts", "droop", "dynamics", *_PLUG_IN_KEYS)
+_SHARED_KEYS = (
+    "name",
+    "count",
+    "volts",
+    "droop",
+    "dynamics",
+    "trip_isolated_after_ms",
+    *_PLUG_IN_KEYS,
+)
 
 
 class Fleet(Mapping[str, Island]):
@@ -126,6 +134,7 @@ def _read(
         name=recipe.name,
         volts=recipe.volts,
         droop=recipe.droop,
+        trip_isolated_after_ms=recipe.trip_isolated_after_ms,
         dynamics=recipe.dynamics,
         policy=recipe.policy,
         options=recipe.options,
@@ -195,6 +204,9 @@ def check(
                 raise locate(key, number).error(f"joins bus {a!r} to itself")
     nodes = set(island.node_names)
     for number, line in enumerate(island.lines):
+        if line.trip_after_ms is not None and line.max_a is None:
+            cause = "missing; trip_after_ms has no meaning without it"
+            raise (locate("lines", number) / "max_a").error(cause)
         for name in line.watchers or ():
             if name not in nodes and name not in idle:
                 raise (locate("lines", number) / "watchers").unknown("node", name, nodes)

@@ -80,3 +80,4 @@ KINDS: Final = {
     "disk": Kind("disk", ("until", "fault"), faults=DISK_FAULTS),
     "reinstate": Kind("operator", (), names=("nodes",)),
 }
+RESTORABLE: Final = ("trip", "limit", "line", "cut")  # a `restore` ends these, if nothing else does

@@ -105,6 +105,9 @@ class Source(OwnConverter, kw_only=True):
     initial_soc: Chance | None = None  # its state of charge; left out, half
     round_trip_efficiency: Annotated[float, Meta(ge=0.1, le=1)] | None = None  # left out, 0.9
     mppt: bool | None = None  # it gives all of `max_kw` that the island can take
+    ramp_kw_per_s: Positive | None = None  # the fastest that its output can rise
+    trip_above: Annotated[float, Meta(gt=0, lt=1.5)] | None = None  # a share that trips it
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Bus(Source, kw_only=True):
@@ -129,6 +132,8 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True)
     ohm: Positive  # what controllers are told; the plant draws the true value
     inductance_uh: Size | None = None  # left out: by its resistance
     watchers: list[str] | None = None  # the nodes that see its breaker; left out, the nearest
+    max_a: Positive | None = None  # a current that trips its breaker
+    trip_after_ms: Size | None = None  # left out, 100
 
 
 class Meter(OwnSensors, kw_only=True):
@@ -143,6 +148,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     volts: Volts = 380.0
     droop: Droop = 0.05
     dynamics: bool = False  # whether its plant has capacitors, inductors and converter loops
+    trip_isolated_after_ms: Size | None = None  # left out, an isolated converter stays connected
     buses: list[Bus]
     lines: list[Line] = []
     meters: list[Meter] = []
@@ -151,7 +157,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}  # handed to that policy
     plant: str | None = None  # "file.py:Class", in place of the built-in plant
     plant_options: dict[str, Any] = {}  # handed to that plant
-    own_loads: bool = False  # whether that plant's rows have the loads that it adds
+    own_loads: bool = False  # whether that plant's rows, or a rig's, have the loads that it adds
 
     @property
     def converters(self) -> list[Bus]:
@@ -165,12 +171,23 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def records_own_loads(self) -> bool:
-        return bool(self.plant) and self.own_loads
+        return self.own_loads
 
     @property
     def equipped_buses(self) -> list[Bus]:
-        """Those with a battery, MPPT or a relay that sheds their loads, in ``bus_order``."""
-        return [bus for bus in self.bus_order if bus.capacity_kwh or bus.mppt or bus.shed_below]
+        """Those with a battery, MPPT, a ramp or a relay that sheds loads, in ``bus_order``."""
+        return [
+            bus
+            for bus in self.bus_order
+            if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s or bus.shed_below
+        ]
+
+    @property
+    def relay_count(self) -> int:
+        """How many relays can disconnect its converters and lines."""
+        settings = [bus.trip_above for bus in self.buses] + [line.max_a for line in self.lines]
+        cut_outs = 0 if self.trip_isolated_after_ms is None else len(self.converters)
+        return sum(setting is not None for setting in settings) + cut_outs
 
     @property
     def bus_order(self) -> list[Bus]:
@@ -274,6 +291,8 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 
     @property
     def can_hit_a_meter(self) -> bool:
+        if self.do == "restore":  # of a cut
+            return not self.lines
         return not self.kind.moves_grid and self.sensor != "current" and self.attack != "actuator"
 
     def active(self, round: int) -> bool:
@@ -295,6 +314,8 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 
     def actors_on(self, island: Island) -> list[str]:
         """The nodes that carry it out on an island that it touches. That one's name: its plant."""
+        if self.do == "restore" and self.nodes:  # it may end a cut
+            return [island.name, *(end for link in self.links_on(island) for end in link)]
         if self.kind.target == "plant":
             return [island.name]
         if self.kind.target == "network":
@@ -385,7 +406,7 @@ class WordAddress(NamedTuple):
 
 class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     bus: str
-    signal: Literal["voltage", "current", "setpoint", "line", "at_floor", "at_ceiling"]
+    signal: Literal["voltage", "current", "setpoint", "line", "load", "at_floor", "at_ceiling"]
     to: str | None = None  # for a line: its far end, toward which its current counts
     address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire, from 0
     scale: Number = 1.0  # volts or amperes for each count

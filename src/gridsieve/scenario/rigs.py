@@ -56,6 +56,7 @@ def check(scenario: Scenario, place: Place) -> None:
     # A setpoint is rounded too, at a limit by up to a whole step, and that shows in the voltage.
     volts = _step(rig, "voltage", highest) + 2 * _step(rig, "setpoint", highest)
     island = scenario.islands[0]
+    island.own_loads = bool(load_steps(rig))
     stated: list[SensorSheet | OwnSensors] = [scenario.sensors, *island.converters, *island.meters]
     for sensors in stated:
         if sensors.resolution_v is not None:
@@ -65,6 +66,12 @@ def check(scenario: Scenario, place: Place) -> None:
     for bus, amperes in zip(island.converters, ammeters, strict=True):
         if amperes > (usual if bus.resolution_a is None else bus.resolution_a):
             bus.resolution_a = amperes
+
+
+def load_steps(rig: Rig) -> dict[str, float]:
+    """The buses whose loads have an ammeter, each with its step in amperes."""
+    buses = [register.bus for register in rig.registers if register.signal == "load"]
+    return {bus: _step(rig, "load", bus=bus) for bus in buses}
 
 
 def coarsest_amperes(rig: Rig) -> float:
@@ -82,6 +89,7 @@ def _check_signals(rig: Rig, island: Island, place: Place) -> None:
     needed += [Signal(bus, name) for bus in converters for name in ("current", "setpoint")]
     needed += [line for bus in island.node_buses for line in lines_at(island, bus)]
     allowed = {*needed, *(Signal(bus, name) for bus in converters for name in _OPTIONAL)}
+    allowed.update(Signal(bus.name, "load") for bus in island.buses)
     given = by_signal(rig)
     for number, signal in enumerate(given):
         if signal.name == "line" and signal.to is None:

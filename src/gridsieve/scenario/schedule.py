@@ -127,9 +127,11 @@ class Schedule:
         self.resistance_kw = self._resistance[:]
         self.min_share = self._rating[:]
         self.max_share = self._rating[:]
-        self.trips = vec[i64]([0] * len(converters))  # how many events hold each converter off
+        self.trips = vec[i64]([0] * len(converters))  # how many events and relays hold each off
         self.openings = vec[i64]([0] * len(island.lines))  # and each line open
         self._endless_trips, self._endless_openings = self.trips[:], self.openings[:]  # of those
+        self.restored = vec[i64]([-1] * len(converters))  # the round of each one's last `restore`
+        self.lines_restored = vec[i64]([-1] * len(island.lines))
         self.rewirings: i64 = 0  # grows whenever a line opens or closes
         for converter in range(len(converters)):
             self._write_limits(converter)
@@ -195,6 +197,15 @@ class Schedule:
         self.min_share[converter] = min(max(self.min_share[converter], least), most)
         self.max_share[converter] = min(max(self.max_share[converter], least), most)
 
+    def hold_off(self, converter: i64, change: i64) -> None:
+        """Let one more thing keep a converter off, or with -1, one less."""
+        self.trips[converter] += change
+        self._write_limits(converter)
+
+    def hold_open(self, line: i64, change: i64) -> None:
+        self.openings[line] += change
+        self.rewirings += 1
+
     def _buses(self, names: list[str]) -> list[int]:
         return [self._place[name] for name in names if name in self._place]
 
@@ -205,9 +216,8 @@ class Schedule:
         endless = 1 if event.until is None else 0
         for ends in event.lines:
             for line in self._lines.get(frozenset(ends), []):
-                self.openings[line] += 1 if on else -1
+                self.hold_open(line, 1 if on else -1)
                 self._endless_openings[line] += endless
-                self.rewirings += 1
         for bus in self._buses(event.nodes):
             if event.scale is not None:
                 self._set_load(bus, event.at, event.scale, 0.0)
@@ -229,12 +239,13 @@ class Schedule:
         """End the openings, trips and limits there that have no end of their own."""
         for ends in event.lines:
             for line in self._lines.get(frozenset(ends), []):
-                self.openings[line] -= self._endless_openings[line]
+                self.hold_open(line, -self._endless_openings[line])
                 self._endless_openings[line] = 0
-                self.rewirings += 1
+                self.lines_restored[line] = max(self.lines_restored[line], event.at)
         for bus in self._buses(event.nodes):
             self.trips[bus] -= self._endless_trips[bus]
             self._endless_trips[bus] = 0
+            self.restored[bus] = max(self.restored[bus], event.at)
             for limit in (self._floors[bus], self._ceilings[bus]):
                 for number in list(limit.events):
                     if self._events[number].until is None:

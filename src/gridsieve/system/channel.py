@@ -12,7 +12,7 @@ from typing import TypeVar
 from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
-GREETING = b"gridsieve hosts 7\n"
+GREETING = b"gridsieve hosts 8\n"
 LONGEST = 256 << 20
 _NONCE = 32
 _LENGTH = struct.Struct("!I")

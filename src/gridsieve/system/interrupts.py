@@ -1,4 +1,4 @@
-"""Waits that have a deadline, and that Ctrl-C cuts short."""
+"""Ctrl-C, and a scheduler's notice, as flags that a loop looks at."""
 
 import signal
 import threading
@@ -6,9 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-LINGER_S = 2.0  # for the other hosts, once the user has asked to stop
-_LOOK_S = 0.005
-_SUSPENDED_S = 1.0  # between two looks
+_ECHO_S = 0.5  # within which a second signal is a parent's copy of the first
 _NOTICES = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
 
 
@@ -44,19 +42,20 @@ class Interrupts:
         """``has_notice`` comes from ``taking_notice``, which then has SIGTERM to itself."""
         self.has_notice = has_notice or bool
         self._numbers = [signal.SIGINT] if has_notice else [signal.SIGINT, signal.SIGTERM]
-        self._was_signalled = False
-        self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
-        self.headway = 0  # how often a wait has seen progress
+        self.signalled_at: float | None = None
+        self.is_repeated = False
         self._raising = False
 
     @property
     def interrupted(self) -> bool:
-        return self._was_signalled or self.has_notice()
+        return self.signalled_at is not None or self.has_notice()
 
     @contextmanager
     def listening(self) -> Iterator[None]:
         def interrupt(*_: object) -> None:
-            self._was_signalled = True
+            if self.signalled_at is None:
+                self.signalled_at = time.monotonic()
+            self.is_repeated = time.monotonic() > self.signalled_at + _ECHO_S
             if self._raising:
                 self._raising = False
                 raise KeyboardInterrupt
@@ -80,44 +79,3 @@ class Interrupts:
             yield
         finally:
             self._raising = False
-
-    def until(
-        self,
-        condition: Callable[[], object],
-        wait_s: float,
-        progress: Callable[[], object] = int,
-        is_headway: bool = True,
-    ) -> bool:
-        """Whether the condition came true before ``progress`` had stayed the same for so long.
-
-        Time for which this process was suspended does not count.
-        Ctrl-C is raised as KeyboardInterrupt.
-        """
-        reached, waited_s, now = progress(), 0.0, time.monotonic()
-        while True:
-            if self.interrupted:
-                raise KeyboardInterrupt
-            if condition():
-                return True
-            for check in self.checks:
-                check()
-            looked, now = now, time.monotonic()
-            before, reached = reached, progress()
-            self.headway += is_headway and reached != before
-            waited_s = waited_s + min(now - looked, _SUSPENDED_S) if reached == before else 0.0
-            if waited_s > wait_s:
-                return False
-            time.sleep(_LOOK_S)
-
-    def linger(self, condition: Callable[[], object], headway: Callable[[], float]) -> None:
-        """Wait for a condition that has its own deadline.
-
-        After Ctrl-C, wait only a little past the last time that there was any headway.
-        """
-        while not self.interrupted and not condition():
-            for check in self.checks:
-                check()
-            time.sleep(_LOOK_S)
-        since = time.monotonic()
-        while not condition() and time.monotonic() < max(since, headway()) + LINGER_S:
-            time.sleep(_LOOK_S)

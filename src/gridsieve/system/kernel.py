@@ -6,6 +6,7 @@ import resource
 import time
 from contextlib import suppress
 
+from gridsieve._native import syscalls
 from gridsieve.system.children import set_adopting
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
@@ -107,14 +108,16 @@ def children(pid: int, thread: int) -> set[int]:
 
 def waited_s(pid: int) -> float:
     """For how long its main thread has waited for a core. 0 where the kernel does not say."""
-    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb") as file:
-        return int(file.read().split()[1]) / 1e9
+    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb", 0) as file:
+        return syscalls.waited_s(file.fileno())
     return 0.0
 
 
-def sleeps() -> int:
-    """How often the calling thread has given up its core to wait for something."""
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+def newest_pid() -> int | None:
+    """It changes whenever any process or thread starts. None where the kernel does not say."""
+    with suppress(OSError, ValueError), open("/proc/sys/kernel/ns_last_pid", "rb", 0) as file:
+        return int(file.read(32))
+    return None
 
 
 def _stat(folder: str) -> list[bytes]:

@@ -4,8 +4,8 @@ The long tables are read with the judge's own code, so a chart shows what the ve
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ from gridsieve.runfolder.tables import reader
 from gridsieve.scenario import read_resolved, split
 from gridsieve.scenario.attacks import traits
 from gridsieve.scenario.kinds import KINDS as EVENT_KINDS
+from gridsieve.scenario.kinds import RESTORABLE
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system import folders
 
@@ -108,8 +109,6 @@ class IslandArchive:
     problems: list[Damage]  # with the tables that all of this comes from
     key_problems: list[Damage]
     has_verdicts: bool  # verdicts.parquet is whole
-    # By full name, stores that other hosts have sent while the run goes on.
-    sent_stores: Mapping[str, bytes] = field(default_factory=dict)
 
     def changes(self, subject: str | None = None) -> Iterator[Change]:
         """The island's ``hijacked`` rows and all rows on this subject, in the table's order."""
@@ -157,7 +156,7 @@ def end_at_restores(bus: str, hits: list[ArchivedHit], events: Sequence[Event]) 
 
     orders = [hit for hit in hits if hit.do == "restore"]
     for hit in hits if orders else ():
-        if hit.do in ("trip", "limit", "line") and hit.until is None:
+        if hit.do in RESTORABLE and hit.until is None:
             left = parts(hit)
             for order in (order for order in orders if order.round > hit.round):
                 if not (left := left - parts(order)):

@@ -7,7 +7,6 @@ import numpy as np
 import gridsieve.engine.virtual  # noqa: F401 - now, so that forked workers need not each import it
 from gridsieve import api, judge, plugins
 from gridsieve.errors import SimulatorError
-from gridsieve.gathering.conclusion import conclude
 from gridsieve.gathering.follower import Follower
 from gridsieve.judge import tables
 from gridsieve.judge.terms import Array
@@ -29,7 +28,7 @@ def scratch_verdict(scenario: Scenario, folder: str, *, simulate_rig: bool = Fal
     """The same verdict, from the logs alone. Making tables is a large part of a short run."""
     out = Path(folder)
     plugins.hosted(scenario, _record, scenario, out, simulate_rig, False)
-    found = conclude(out, scenario, {out: Follower(out, scenario, workers=1)})
+    found = Follower(out, scenario, workers=1).conclude()
     if found.info.failures:
         raise SimulatorError(found.info.failures[0])
     return found.verdict

@@ -96,7 +96,7 @@ def left_out(verdict: Verdict) -> str:
         parts.append("the rounds that were thinned for the budget of disk")
     if verdict.hosts_lost or not all(gap.thinned for gap in gaps):
         parts.append("the rounds that a plant did not run or record")
-    if verdict.dead_sections():
+    if any(not one.tripped for _, one in verdict.dead_sections()):
         parts.append("the voltages of dead sections")
     if verdict.islands_not_run:
         parts.append(f"{counted(len(verdict.islands_not_run), 'island')} that never ran")
@@ -104,13 +104,17 @@ def left_out(verdict: Verdict) -> str:
 
 
 def blackout(verdict: Verdict) -> str:
-    """What a headline must add if a section was dead, since no promise covers that."""
+    """What a headline must add if relays tripped or a section was dead, whatever the promises."""
+    cut_out = len({one.bus for one in verdict.trips if one.is_cut_out})
+    tripped = sum(not one.is_cut_out for one in verdict.trips)
+    trips = f". {counted(cut_out, 'converter')} cut out" if cut_out else ""
+    trips += f". {counted(tripped, 'trip')} on overcurrent" if tripped else ""
     if not (dead := verdict.dead_sections()):
-        return ""
+        return trips
     sections = list(dict.fromkeys(words.section(one) for _, one in dead))
     others = f" ({counted(len(sections) - 1, 'other section')} too)" if sections[1:] else ""
     unserved = words.kwh(sum(one.unserved_kwh for _, one in dead))
-    return f". Dead: {sections[0]}{others}, with {unserved} not served"
+    return f"{trips}. Dead: {sections[0]}{others}, with {unserved} not served"
 
 
 def headline(verdict: Verdict) -> str:

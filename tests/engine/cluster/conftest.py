@@ -1,1 +1,2 @@
-from live_fixtures import long_outage, mishap_library, mishaps, part, start, write  # noqa: F401
+from live_fixtures import mishap_library, mishaps, part, patched, start, write  # noqa: F401
+from s3_server import minio, nowhere, point_s3_at  # noqa: F401

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from live_rigs import hijack, scenario, wait_for
 
-from gridsieve.engine.cluster.saved import PartFile
+from gridsieve.records.mirror import read_ledger
 
 pytestmark = pytest.mark.serial
 
@@ -33,8 +33,8 @@ def hold_up(host):
 
 
 def has_ended(host, index: int) -> bool:
-    saved = PartFile(host.out / f"host-{index}").saved
-    return saved is not None and saved.ended
+    islands = read_ledger(host.out / f"host-{index}").islands
+    return bool(islands) and islands[index].ended
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
@@ -42,7 +42,6 @@ def test_a_replacement_gets_the_stores_that_its_host_has_logged(part, write, tmp
     write(scenario(500, hijack(60, "isle-1/1") | {"until": 70}, islands=2))
     first, second = part(0, 2), part(1, 2)
     plant = hold_up(second)
-    wait_for(lambda: PartFile(second.out / "host-1").saved)
     shutil.copytree(second.out, tmp_path / "old", ignore=shutil.ignore_patterns("*.sock*", ".*"))
     plant.resume()
     second.says("1 node isolated")
@@ -63,7 +62,7 @@ def test_a_replacement_gets_the_stores_that_its_host_has_logged(part, write, tmp
 
 def test_hosts_whose_rounds_are_over_hand_over_their_logs(part, write):
     write(scenario(100, islands=3))
-    first, *others = (part(index, 3) for index in range(3))
+    first, *others = (part(index, 3, "--wait", 9) for index in range(3))
     plant = hold_up(first)
     wait_for(lambda: all(has_ended(host, 1 + at) for at, host in enumerate(others)))
     for host in others:
@@ -72,8 +71,10 @@ def test_hosts_whose_rounds_are_over_hand_over_their_logs(part, write):
         host.ends(3)
         shutil.rmtree(host.out)
     plant.resume()
-    first.ends(0)
-    assert first.manifest["complete"]
+    first.ends(3)  # one host of three decides nothing
+    assert "gridsieve gather" in first.text
+    assert first.settled().summary["status"] == "held"
+    assert all(first.rounds_of(f"isle-{island}/0") == {*range(100)} for island in range(3))
 
 
 def test_a_slow_host_that_leaves_does_not_pass_for_one_that_has_ended(part, write, tmp_path):
@@ -84,5 +85,6 @@ def test_a_slow_host_that_leaves_does_not_pass_for_one_that_has_ended(part, writ
     first.reach(150)
     second.process.terminate()
     plant.resume()
-    second.ends(0, 3)
-    assert not PartFile(first.out).saved.ended
+    second.ends(3)
+    ledger = read_ledger(second.out / "host-1")
+    assert not ledger.islands[1].ended and ledger.verdict is None

@@ -57,11 +57,14 @@ def test_an_alias_is_looked_up_again_for_a_replacement(tmp_path):
     hosts, notes = parse({"names": f"{NAMES[0]},far.invalid", "ssh": f"sh {tmp_path}/ssh.sh"}), []
     remotes = Remotes(RemoteConfig(tmp_path, hosts, b""), hosts.addresses(), notes.append)
     with closing(remotes):
-        remotes.tend(True)
+        remotes.tend(is_calling_roll=False)
         (tmp_path / "alias").write_text(f"hostname {NAMES[2]}")
-        wait_for(lambda: remotes.tend(True) or notes)
+        wait_for(lambda: remotes.tend(is_calling_roll=False) or notes)
         wait_for(
-            lambda: remotes.tend(True) or NAMES[2].encode() in (tmp_path / "told").read_bytes()
+            lambda: (
+                remotes.tend(is_calling_roll=False)
+                or NAMES[2].encode() in (tmp_path / "told").read_bytes()
+            )
         )
     assert len(notes) == 1 and hosts.address_of(1) == NAMES[2]
 
@@ -76,7 +79,7 @@ def test_a_part_that_a_signal_kills_is_not_taken_for_a_failed_connection(tmp_pat
     hosts, notes = parse({"names": ",".join(NAMES[:2])} | options), []
     remotes = Remotes(RemoteConfig(tmp_path, hosts, b""), hosts.addresses(), notes.append)
     with closing(remotes), pytest.raises(SimulatorError, match=r"host 1 .* was killed by SIGKILL"):
-        wait_for(lambda: remotes.tend(False) or notes)
+        wait_for(lambda: remotes.tend(is_calling_roll=True) or notes)
 
 
 @pytest.mark.serial

@@ -1,325 +1,380 @@
-"""Joining and the roll call, in a seeded simulation with loss, crashes, reboots and lost disks."""
+"""How hosts find their run, or begin it. These seats are real, and have no launcher."""
 
-import heapq
-import math
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from itertools import count
-from pathlib import Path
-from random import Random
 
 import pytest
+from live_rigs import NAMES, scenario, wait_for
+from machine_share import free_port
+from s3_server import KEY, SECRET_KEY
 
-from gridsieve.engine.cluster.client import RETRY_S, Refusal
+from gridsieve import scenario as scenarios
+from gridsieve.engine.cluster import parts, terms
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.joining import Joining, NewRunCalled, Outset
-from gridsieve.engine.cluster.messages import Hello, Meet, Refused, Status, Welcome
-from gridsieve.engine.cluster.rollcall import RollCall
-from gridsieve.engine.cluster.saved import Out, Saved
-from gridsieve.engine.live.layout import Layout
-from gridsieve.engine.live.part import Terms
-from gridsieve.errors import InputError, SimulatorError
-from gridsieve.records.log import run_id
-from gridsieve.records.mark import Mark, difference
+from gridsieve.engine.cluster.seat import Seat
+from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.ledger.log import Report
+from gridsieve.ledger.store import Damaged
+from gridsieve.records.mirror import read_ledger
+from gridsieve.system import cgroups, folders
 
-WAIT_S, PERIOD_S, LONGEST_WAY_S, TIMEOUT_S, STAGES = 20.0, 0.01, 0.2, 0.5, 3
-OUT = Out("out", "/nowhere/out")
-SEEDS = range(60)
+PATIENT_S, BRIEF_S = 60.0, 0.5
 
 
-class Machine:
-    def __init__(self, world, index):
-        self.world, self.index = world, index
-        self.saved = self.command = None
-        self.judged, self.out = False, OUT
-        self.reboot()
+class Fleet:
+    def __init__(self, root, exits):
+        self.root, self.store, self.port = root, None, free_port()
+        self._exits, self._open, self._numbers = exits, set(), count()
+        self._pool = exits.enter_context(ThreadPoolExecutor(8))
+        exits.callback(lambda: [self.close(seat) for seat in list(self._open)])
 
-    def reboot(self):
-        self.offset = self.world.random.uniform(-1e4, 1e4)  # of its monotonic clock
+    def seat(self, index, count=3, *, out="out", folder=None, rounds=100, secret=b"s", **more):
+        """On an empty disk, unless it is given a ``folder``."""
+        (folder := folder or self.root / f"disk-{next(self._numbers)}").mkdir(exist_ok=True)
+        own = {name: more.pop(name) for name in ("slowdown", "resumes") if name in more}
+        options = {"port": self.port, "store": self.store, "wait_s": PATIENT_S} | more
+        hosts = Hosts(options.pop("names", NAMES[:count]), index, **options)
+        model = scenarios.loads(scenario(rounds, islands=6))
+        self._open.add(seat := Seat(model, self.root / out, folder, hosts, secret, **own))
+        return seat
 
-    def now(self):
-        return self.world.now + self.offset
+    def start(self, seat):
+        return self._pool.submit(seat.join)
 
-    def start(self):
-        self.command = Command(self)
+    def join(self, *seats):
+        for joining in [self.start(seat) for seat in seats]:
+            joining.result()
+        return seats
 
-    @property
-    def is_running(self):
-        return self.command is not None and self.command.terms is not None
+    def begin(self, count=3):
+        seats = self.join(*(self.seat(index, count) for index in range(count)))
+        wait_for(lambda: all(seat.duties() for seat in seats))
+        return seats
 
-
-class Command:
-    """One `gridsieve run`. It drives the two state machines as the real one does."""
-
-    def __init__(self, machine):
-        self.machine, self.world, saved = machine, machine.world, machine.saved
-        self.terms = self.epoch = self.error = self.found = None
-        self.ended, self.ports = False, []
-        self.mark = Mark(run=saved.run if saved else "")
-        hosts = Hosts(self.world.names, machine.index, wait_s=WAIT_S)
-        nonce = self.world.random.randbytes(16).hex()
-        calls = machine.index == 0 and saved is None
-        self.roll_call = RollCall(hosts, "here", machine.out, nonce) if calls else None
-        outset = Outset(
-            hosts=hosts,
-            peers=self.world.layout.peers(machine.index),
-            out=machine.out,
-            folder=Path("part"),
-            run=self.mark.run,
-            saved=saved,
-            judged=machine.judged,
-            boot=str(machine.offset),
-            period=PERIOD_S,
-            has_left=lambda terms, origin: False,
-        )
-        self.joining = Joining(outset, self.roll_call, [], machine.now())
-        for host in self.joining.asked:
-            self.later(0, self.greet, host)
-        self.later(0, self.decide)
-
-    def later(self, delay_s, step, *arguments):
-        """Unless it has been killed, or has failed, by then."""
-
-        def take():
-            try:
-                if self.machine.command is self and self.error is None:
-                    step(*arguments)
-            except (InputError, SimulatorError) as error:
-                self.fail(error)
-
-        self.world.later(delay_s, take)
-
-    def fail(self, error):
-        self.error = self.world.errors[self.machine.index] = error
-        if self.roll_call:
-            self.roll_call.abandon(0, str(error))
-        self.world.later(1.0 if self.roll_call else 0.0, self.exit)
-
-    def exit(self):
-        if self.machine.command is self:
-            self.machine.command = None
-
-    def greet(self, host):
-        def hear(answer, moment):
-            if isinstance(answer, OSError):
-                self.joining.failed(host, answer)
-            else:
-                self.joining.welcomed(host, answer, moment)
-            self.later(RETRY_S, self.greet, host)
-
-        if self.found is None:
-            self.world.ask(self, host, self.joining.question(host), hear)
-
-    def decide(self):
-        found = self.found = self.joining.decide(self.machine.now())
-        if found is None:
-            return self.later(0.05, self.decide)
-        self.mark = Mark(run=run_id(found.nonce).hex())
-        if found.terms is None:
-            return self.meet(0, self.world.now)
-        return self.begin(found.terms, found.epoch)
-
-    def meet(self, stage, since):
-        def hear(answer, moment=None):
-            if isinstance(answer, Refusal | Refused):
-                raise SimulatorError(str(answer))
-            if isinstance(answer, OSError) or not answer.values:
-                return self.later(RETRY_S, self.meet, stage, since)
-            assert len(self.world.arrived[key]) == len(self.world.machines)
-            self.ports = self.ports or answer.values
-            if stage + 1 < STAGES:
-                return self.meet(stage + 1, self.world.now)
-            epoch = self.world.met.setdefault(key, self.world.now) + self.machine.offset
-            return self.begin(Terms(self.found.nonce, self.ports, 1.0), epoch)
-
-        key, request = (self.found.nonce, stage), Meet(stage, [self.world.random.random()])
-        self.world.arrived.setdefault(key, set()).add(self.machine.index)
-        if self.world.now > since + WAIT_S * (1 if self.roll_call else 2):
-            raise SimulatorError(self.roll_call.complaint(stage, []) if self.roll_call else "")
-        if self.roll_call:
-            hear(self.roll_call.arrive(0, request, self.machine.now()))
-        else:
-            self.world.ask(self, 0, request, hear)
-
-    def begin(self, terms, epoch):
-        machine = self.machine
-        assert all(one.saved.terms == terms for one in self.world.machines if one.saved)
-        self.terms, self.epoch, self.ended = terms, epoch, epoch == -math.inf
-        machine.saved = Saved("", terms, str(machine.offset), epoch, {}, origin=self.found.origin)
-
-    def answer(self, hello, request):
-        if other := difference(hello.mark, self.mark):
-            return Refused(other, True, bool(self.mark.run))
-        if isinstance(request, Status) and self.roll_call and self.terms is None:
-            return self.roll_call.greet(hello)
-        if isinstance(request, Status) and self.terms:
-            position = math.inf if self.ended else (self.machine.now() - self.epoch) / PERIOD_S
-            return Welcome(origin=self.found.origin, terms=self.terms, position=position)
-        if isinstance(request, Status):
-            return Welcome()
-        if self.roll_call and not (self.found and self.found.terms):
-            return self.roll_call.admit(hello, request, self.machine.now())
-        return Refused("it holds no roll call")
+    def close(self, seat):
+        self._open.remove(seat)
+        seat.close()
 
 
-class World:
-    def __init__(self, seed, loss=0.1, fewest=2):
-        self.random, self.loss, self.now = Random(seed), loss, 0.0
-        self.names = [f"h{index}" for index in range(self.random.randint(fewest, 9))]
-        self.layout = Layout([4] * len(self.names), len(self.names), False)
-        self.machines = [Machine(self, index) for index in range(len(self.names))]
-        self.cut, self.errors, self.arrived, self.met = set(), {}, {}, {}
-        self._due, self._order = [], count()
-
-    def later(self, delay_s, step):
-        heapq.heappush(self._due, (self.now + delay_s, next(self._order), step))
-
-    def run(self, seconds):
-        end = self.now + seconds
-        while self._due and self._due[0][0] < end:
-            self.now, _, step = heapq.heappop(self._due)
-            step()
-        self.now = end
-
-    def ask(self, asker, host, request, hear):
-        """A request that has timed out may still arrive."""
-        there, back = (self.random.uniform(0, LONGEST_WAY_S) for _ in range(2))
-        hello, sent = Hello(asker.machine.index, "digest", asker.mark), asker.machine.now()
-        is_cut, is_lost = self.cut & {host, hello.host}, self.random.random() < self.loss
-
-        def arrive():
-            command = self.machines[host].command
-            answer = command.answer(hello, request) if command else ConnectionRefusedError()
-            if isinstance(answer, Refused):
-                answer = Refusal(answer.text, answer.usage, answer.started)
-            if not is_lost:
-                asker.later(back, hear, answer, sent + (there + back) / 2)
-
-        if is_cut or is_lost:
-            asker.later(TIMEOUT_S, hear, TimeoutError("timed out"), 0.0)
-        if not is_cut:
-            self.later(there + is_lost * self.random.uniform(0, 3), arrive)
-
-    def start(self, machines=None):
-        """Start those that do not run, in any order, and give them their time."""
-        self.errors.clear()
-        for machine in machines or self.machines:
-            if machine.command is None:
-                self.later(self.random.uniform(0, 2), machine.start)
-        self.run(4 * WAIT_S)
-        return self
-
-    def skew_s(self):
-        epochs = [one.command.epoch - one.offset for one in self.machines]
-        return max(epochs) - min(epochs)
+@pytest.fixture
+def disks(tmp_path):
+    with ExitStack() as exits:
+        yield Fleet(tmp_path, exits)
 
 
-def test_hosts_that_come_in_any_order_start_one_run():
-    for seed in SEEDS:
-        world = World(seed).start()
-        assert all(machine.is_running for machine in world.machines), seed
+@pytest.fixture
+def shared(disks, tmp_path):
+    disks.store = str(tmp_path / "store")
+    return disks
 
 
-def test_no_run_starts_without_a_host_and_all_the_others_name_it():
-    for seed in SEEDS[:12]:
-        world = World(seed, loss=0.0)
-        missing = world.random.choice(world.machines[1:])
-        world.start([machine for machine in world.machines if machine is not missing])
-        assert not any(machine.saved for machine in world.machines), seed
-        words = f"no answer from host {missing.index} (h{missing.index}) in"
-        assert sum(words in str(error) for error in world.errors.values()) == len(world.names) - 1
+@pytest.fixture(params=["disks", "shared"])
+def fleet(request):
+    return request.getfixturevalue(request.param)
 
 
-@pytest.mark.parametrize("from_the_outset", [False, True])
-def test_while_any_host_runs_no_second_run_starts_and_all_find_back(from_the_outset):
-    for seed in SEEDS:
-        world = World(seed)
-        random, machines = world.random, world.machines
-        if not from_the_outset:
-            world.start()
-        for _ in range(30):
-            victim = random.choice([machines[0], *machines])
-            if [one for one in machines if one.is_running] != [victim]:
-                victim.command = None
-                victim.saved = random.choice([None, victim.saved])
-                if random.random() < 0.3:
-                    victim.reboot()
-            world.cut = {one.index for one in machines if random.random() < 0.05}
-            for machine in machines:
-                if machine.command is None and random.random() < 0.8:
-                    machine.start()
-            world.run(random.expovariate(0.7))
-        world.cut = set()
-        for _ in range(3):  # a try that fails can be repeated
-            world.start()
-        assert all(machine.is_running for machine in machines), (seed, world.errors)
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0)])
+def test_hosts_that_come_in_any_order_begin_one_run_and_share_its_islands(fleet, order):
+    seats, joinings = [fleet.seat(index) for index in order], []
+    for seat in seats:
+        assert not any(one.has_begun for one in seats)
+        joinings.append(fleet.start(seat))
+        time.sleep(0.2)
+    for joining in joinings:
+        joining.result()
+    wait_for(lambda: all(len(seat.duties()) == 2 for seat in seats))
+    assert len({seat.run for seat in seats}) == len({seat.key("some") for seat in seats}) == 1
 
 
-@pytest.mark.parametrize("loses", ["nothing", "its clock", "its disk"])
-def test_a_host_rejoins_on_time_while_any_peer_runs_on(loses):
-    for seed in SEEDS:
-        world = World(seed, loss=0.0).start()
-        victim = world.random.choice(world.machines)
-        going = world.random.choice(world.layout.peers(victim.index))
-        for machine in world.machines:
-            machine.command.ended = machine.index != going
-        victim.command = None
-        victim.saved = None if loses == "its disk" else victim.saved
-        if loses == "its clock":
-            victim.reboot()
-        world.start()
-        assert world.skew_s() <= (LONGEST_WAY_S / 2), seed
+def test_islands_are_placed_by_each_hosts_cores(shared, monkeypatch):
+    cores = iter([1, 2])
+    monkeypatch.setattr(cgroups, "cores", lambda: next(cores))
+    seats = shared.begin(2)
+    assert sorted(len(seat.duties()) for seat in seats) == [2, 4]
 
 
-def test_a_host_that_is_cut_off_rejoins_only_if_it_has_kept_its_disk_and_its_clock():
-    world = World(0, fewest=4).start()
-    kept, rebooted, wiped = world.machines[1:4]
-    world.cut, wiped.saved = {1, 2, 3}, None
-    kept.command = rebooted.command = wiped.command = None
-    rebooted.reboot()
-    world.start()
-    assert kept.is_running and world.errors.keys() == {2, 3}
-    assert "has told this one the run's time" in str(world.errors[2])
+def test_no_run_begins_without_a_host_and_the_others_say_why(fleet):
+    guest = fleet.start(fleet.seat(1))
+    first = fleet.seat(0, wait_s=3.0)
+    with pytest.raises(SimulatorError, match=r"no answer from host 2 \(127.0.0.3\) in 3 s"):
+        first.join()
+    fleet.close(first)
+    with pytest.raises(SimulatorError, match=r"host 0 .* has given up"):
+        guest.result()
+    assert not first.has_begun
 
 
-def test_after_the_end_only_host_0_comes_back_on_an_empty_disk():
-    for seed in SEEDS[:12]:
-        world = World(seed, fewest=3).start()
-        for machine in world.machines:
-            machine.command.ended = True
-        for machine in world.machines[:2]:
-            machine.command = machine.saved = None
-        first, second, *_ = world.start().machines
-        assert first.command.ended and second.saved is None, seed
+OTHER = {
+    "another scenario": {"rounds": 101},
+    "another --slowdown": {"slowdown": 2.0},
+    "another --spread": {"spread": True},
+    "another secret": {"secret": b"other"},
+}
 
 
-def test_a_new_folder_is_refused_while_another_host_is_in_the_old_run():
-    for seed in SEEDS:
-        world = World(seed).start()
-        first = world.machines[0]
-        first.command, first.saved, first.out = None, None, Out("next", "/nowhere/next")
-        assert "is still part of the run" in str(world.start().errors[0]), seed
+@pytest.mark.parametrize("words", [*OTHER, "another number of --hosts"])
+def test_a_host_with_other_terms_is_turned_away_at_the_roll_call(disks, words):
+    first = disks.start(disks.seat(0, 2))
+    other = disks.seat(1, **{"count": 2} | OTHER.get(words, {"count": 3}))
+    with pytest.raises(InputError, match=words):
+        other.join()
+    disks.close(other)
+    disks.join(disks.seat(1, 2))
+    first.result()
 
 
-@pytest.mark.parametrize("others", ["run on", "are cut off for a while", "are gone"])
-def test_a_judged_folder_is_taken_up_again_only_if_its_run_goes_on(others):
-    for seed in SEEDS[:12]:
-        world = World(seed).start()
-        first = world.machines[0]
-        first.judged = True
-        for machine in world.machines if others == "are gone" else [first]:
-            machine.command = None
-        if others == "are cut off for a while":
-            world.cut.add(0)
-            world.later(WAIT_S / 2, world.cut.clear)
-        world.start([first])
-        assert first.is_running == (others != "are gone"), seed
-        assert first.is_running or "never overwritten" in str(world.errors[0])
+@pytest.mark.parametrize("words", [*OTHER, "another version of gridsieve"])
+def test_and_later_before_the_run_has_heard_of_it(fleet, monkeypatch, words):
+    first, second, _ = fleet.begin()
+    fleet.close(second)
+    if words not in OTHER:
+        monkeypatch.setattr(terms, "build", lambda: "99")
+    with pytest.raises(InputError, match=words):
+        fleet.seat(1, **OTHER.get(words, {})).join()
+    first.refresh()
+    assert len(first.ledger.writers) == 3 and first.ledger.is_live(second.writer)
 
 
-def test_a_host_that_has_left_answers_the_call_to_a_new_run():
-    for seed in SEEDS[:12]:
-        world = World(seed, loss=0.0).start()
-        first, second, *_ = world.machines
-        for machine in world.machines:
-            machine.command = None
-        first.saved, second.saved.left = None, True
-        assert isinstance(world.start([first, second]).errors[1], NewRunCalled), seed
+@pytest.mark.parametrize("index", [0, 1])
+def test_a_replacement_under_another_name_takes_over_at_once_and_the_old_machine_ends(fleet, index):
+    seats = fleet.begin()
+    old, islands = seats[index], seats[index].duties().keys()
+    names = [*NAMES[:index], "127.0.0.9", *NAMES[index + 1 :]]
+    (new,) = fleet.join(fleet.seat(index, names=names, resumes=True))
+    wait_for(lambda: new.duties().keys() == islands)
+    with pytest.raises(SimulatorError, match="another machine has replaced this one"):
+        with suppress(Superseded):
+            wait_for(old.check)
+        old.join()
+    new.serve("greeting", lambda body: body + b" back")
+    wait_for(lambda: seats[2].ledger.is_live(new.writer))
+    assert seats[2].address_of(new.writer) == "127.0.0.9"
+    assert seats[2].call(new.writer, "greeting", b"hello") == b"hello back"
+    with pytest.raises(ConnectionError):
+        seats[2].call(old.writer, "greeting", b"hello")
+
+
+def test_a_new_out_is_refused_while_the_others_are_in_the_old_run(fleet):
+    first, *_ = fleet.begin()
+    fleet.close(first)
+    with pytest.raises(InputError, match=r"another --out \(.*/out\)"):
+        fleet.seat(0, out="new").join()
+
+
+def test_after_all_have_died_the_same_disks_go_on(fleet):
+    seats = fleet.begin()
+    for seat in seats:
+        seat.cut(b"", [Report(island, 0, 7, 0, True) for island in seat.duties()])
+    wait_for(lambda: all(seat.confirmed == seat.count for seat in seats))
+    for seat in seats:
+        fleet.close(seat)
+    again = fleet.join(*(fleet.seat(seat.index, folder=seat.folder) for seat in seats))
+    wait_for(lambda: all(len(seat.duties()) == 2 for seat in again))
+    duties = [duty for seat in again for duty in seat.duties().values()]
+    assert all(duty.own_disk and duty.base.rounds.stop == 7 for duty in duties)
+
+
+def test_neighbors_that_leave_at_once_first_hand_over_their_votes_and_logs(disks):
+    """Hosts 1 and 2 keep host 0's log, and with host 3 they are most of the ledger's voters."""
+    names = [f"127.0.0.{1 + index}" for index in range(6)]
+    seats = disks.join(*(disks.seat(index, names=names) for index in range(6)))
+    for seat in seats:
+        seat.cut(b"", [Report(island, 0, 7, 0, True) for island in wait_for(seat.duties)])
+
+    def leave(seat):
+        assert seat.leave(PATIENT_S)
+        disks.close(seat)
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(leave, seats[1:4]))
+    staying = [seats[0], *seats[4:]]
+    wait_for(lambda: sum(len(seat.duties()) for seat in staying) == 6, 10)
+    for seat in staying:
+        number = seat.cut(b"")
+        wait_for(lambda seat=seat, number=number: seat.confirmed > number, 10)
+        for base in filter(None, (duty.base for duty in seat.duties().values())):
+            assert seat.segment(base.writer, base.end - 1).progress
+
+
+@pytest.mark.parametrize("store", ["none", "empty", "another run's"])
+def test_a_folder_goes_on_only_in_the_store_of_its_run(shared, tmp_path, store):
+    """Else its copy of the ledger would grow into a second run, with a verdict of its own."""
+    (first,) = shared.begin(1)
+    shared.close(first)
+    before = read_ledger(first.folder).entries
+    shared.store = None if store == "none" else str(tmp_path / "other")
+    if store == "another run's":
+        shared.begin(1)
+    with pytest.raises(InputError, match=r"kind of store|that is not in|ledger of another run"):
+        shared.seat(0, 1, folder=first.folder, resumes=True).join()
+    assert read_ledger(first.folder).entries == before
+    assert (tmp_path / "other").exists() == (store == "another run's")
+
+
+def test_a_store_that_the_hosts_do_not_share_is_named(shared, tmp_path):
+    first = shared.start(shared.seat(0, 2))
+    with pytest.raises(SimulatorError, match=r"has begun no run in .*/elsewhere"):
+        shared.seat(1, 2, store=str(tmp_path / "elsewhere"), wait_s=1.0).join()
+    first.result()
+
+
+def test_a_bucket_that_does_not_answer_is_named_without_its_keys(disks, point_s3_at, nowhere):
+    point_s3_at(nowhere)
+    with pytest.raises(SimulatorError, match="s3://runs/a cannot be used") as caught:
+        disks.seat(0, 1, store="s3://runs/a", wait_s=BRIEF_S).join()
+    assert KEY not in str(caught.value) and SECRET_KEY not in str(caught.value)
+
+
+def test_a_host_outlasts_an_outage_only_while_it_has_rounds_to_run(shared, tmp_path):
+    (seat,) = shared.join(shared.seat(0, 1, wait_s=BRIEF_S))
+    duties = wait_for(seat.duties)
+    (tmp_path / "store").rename(tmp_path / "unmounted")
+    for rounds in range(100):
+        seat.cut(b"", [Report(island, 0, rounds, 0, True) for island in duties])
+        time.sleep(4 * BRIEF_S / 100)
+    assert seat.trouble
+    seat.check()
+    with pytest.raises(SimulatorError, match=r"can be confirmed: .*/store.* Nothing is lost"):
+        wait_for(seat.check)
+    shared.close(seat)
+    (tmp_path / "unmounted").rename(tmp_path / "store")
+    (again,) = shared.join(shared.seat(0, 1, folder=seat.folder))
+    assert {duty.base.rounds.stop for duty in wait_for(again.duties).values()} == {99}
+
+
+def part_of_a_run(fleet, tmp_path, **label):
+    first, second = fleet.begin(2)
+    for seat in first, second:
+        fleet.close(seat)
+    part = shutil.move(second.folder, tmp_path / "host-1")
+    parts.Label(terms.Out.of(tmp_path / "out"), **label).save(part)
+    return part, Hosts(NAMES[:2], 1, data=tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("out", "folder_on", "host_0_has_it", "goes_on"),
+    [
+        ("out", None, False, True),
+        ("new", None, False, False),
+        ("out", 0, True, False),
+        ("out", 2, True, True),
+        ("out", 2, False, False),
+    ],
+)
+def test_a_part_goes_on_until_host_0_has_its_run_and_is_else_set_aside(
+    disks, tmp_path, out, folder_on, host_0_has_it, goes_on
+):
+    part, hosts = part_of_a_run(disks, tmp_path, folder_on=folder_on)
+    run = parts.run_in(part)
+    with parts.holding(tmp_path / out, hosts, lambda: run if host_0_has_it else "") as folder:
+        assert folder == part and parts.run_in(folder) == (run if goes_on else "")
+        assert parts.run_in(parts.find(tmp_path / "out", hosts)) == run
+        assert parts.run_in(parts.find(tmp_path / "elsewhere", hosts, run)) == run
+
+
+def test_two_parts_of_one_run_are_both_kept(disks, tmp_path):
+    part, hosts = part_of_a_run(disks, tmp_path)
+    for name in "ab":
+        shutil.copytree(part, tmp_path / name)
+        (tmp_path / name / "records" / name).touch()
+    for name in "ab":
+        shutil.rmtree(part, ignore_errors=True)
+        (tmp_path / name).rename(part)
+        with parts.holding(tmp_path / "new", hosts, str):
+            assert not parts.run_in(part)
+    assert sorted(path.name for path in tmp_path.glob("earlier-*/records/?")) == ["a", "b"]
+
+
+def test_a_part_that_is_in_use_stays_where_it_is(disks, tmp_path):
+    part, hosts = part_of_a_run(disks, tmp_path, folder_on=0)
+    with folders.running(part), pytest.raises(InputError, match="still going on"):
+        parts.holding(tmp_path / "out", hosts, str).__enter__()
+    assert parts.run_in(part) and not list(tmp_path.glob("earlier-*"))
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_store_that_has_lost_an_entry_gets_no_other_in_its_place(shared, tmp_path, number):
+    shared.close(*shared.begin(1))
+    (lost := tmp_path / "store/ledger/0" / str(number)).unlink()
+    with pytest.raises(SimulatorError, match=f"has lost entry {number}"):
+        shared.seat(0, 1, resumes=True, wait_s=BRIEF_S).join()
+    assert not lost.exists()
+
+
+def test_nobody_waits_for_ever_for_a_segment_that_the_store_has_lost(shared, tmp_path):
+    (first,) = shared.begin(1)
+    for rounds in range(3):
+        last = first.cut(b"", [Report(island, 0, rounds, 0, True) for island in first.duties()])
+    assert first.leave(PATIENT_S)
+    shared.close(first)
+    (tmp_path / "store" / first.writer / "0" / str(last - 1)).unlink()
+    (second,) = shared.join(shared.seat(0, 1, resumes=True, wait_s=2.0))
+    fetching = second.fetch([0])
+
+    def read():
+        with suppress(OSError):
+            second.counted_segment(first.writer, last - 1)
+
+    with pytest.raises(Damaged, match="lost a part of a log"):
+        wait_for(read)
+    assert f"does not show {first.writer}/{last - 1}" in fetching.result()
+
+
+def test_a_host_whose_log_has_lost_both_other_keepers_goes_on_as_a_new_writer(disks):
+    names = [f"127.0.0.{1 + index}" for index in range(5)]
+    seats = disks.join(*(disks.seat(index, names=names, wait_s=3.0) for index in range(5)))
+    first, islands = seats[0], wait_for(seats[0].duties)
+    last = first.cut(b"", [Report(island, 0, 7, 0, True) for island in islands])
+    wait_for(lambda: first.confirmed > last)
+    for seat in seats[1:3]:
+        disks.close(seat)
+    with pytest.raises(Superseded):
+        wait_for(first.check)
+    assert all(first.ledger.islands[one].spans[-1].rounds.stop == 7 for one in islands)
+    wait_for(lambda: not any(first.refresh() or first.ledger.is_live(s.writer) for s in seats[1:3]))
+    first.join()
+    wait_for(lambda: first.confirmed)
+
+
+@pytest.mark.parametrize("disk", ["its own", "an old copy", "its own, after a reboot"])
+def test_with_one_of_three_lost_another_restarts_if_it_surely_has_its_votes(
+    disks, tmp_path, monkeypatch, disk
+):
+    monkeypatch.setattr("gridsieve.ledger.disk._MEMORY", memory := tmp_path / "memory")
+    memory.mkdir()
+    first, second, third = disks.begin()
+    disks.close(first)
+    shutil.copytree(second.folder, tmp_path / "old", ignore=shutil.ignore_patterns("spool"))
+    last = max(third.cut(b""), third.cut(b""))
+    wait_for(lambda: third.confirmed > last)
+    disks.close(second)
+    if "reboot" in disk:
+        shutil.rmtree(memory)
+    folder = tmp_path / "old" if "copy" in disk else second.folder
+    if disk == "its own":
+        (again,) = disks.join(disks.seat(1, folder=folder))
+        wait_for(lambda: again.duties() and again.confirmed)
+    else:
+        with pytest.raises(SimulatorError, match="it needs each of them"):
+            disks.seat(1, folder=folder, wait_s=BRIEF_S).join()
+
+
+def test_an_alias_leads_the_others_to_a_replacement(disks, tmp_path):
+    """In place of ssh, a script tells the alias."""
+    (alias := tmp_path / "alias").write_text(f"hostname {NAMES[1]}")
+    (tmp_path / "ssh.sh").write_text(f"cat {alias}")
+    options = {"names": [NAMES[0], "far.invalid", NAMES[2]], "ssh": f"sh {tmp_path}/ssh.sh"}
+    first, old, _ = disks.join(*(disks.seat(index, **options) for index in range(3)))
+    disks.close(old)
+    alias.write_text("hostname 127.0.0.9")
+    (new,) = disks.join(disks.seat(1, **options))
+    new.serve("greeting", bytes.upper)
+
+    def greet():
+        with suppress(OSError):
+            return first.call(new.writer, "greeting", b"hello")
+
+    assert wait_for(greet, 20) == b"HELLO" and first.address_of(new.writer) == "127.0.0.9"

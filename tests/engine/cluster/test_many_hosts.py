@@ -2,6 +2,7 @@
 
 import getpass
 import os
+import re
 import shutil
 import signal
 import socket
@@ -12,13 +13,11 @@ import psutil
 import pytest
 from live_rigs import (
     ENDLESS,
-    LONG_OUTAGE,
     NAMES,
     SECRET,
     during,
     hijack,
     scenario,
-    stop_alone,
     wait_for,
 )
 from machine_share import free_port
@@ -29,7 +28,6 @@ from gridsieve.control.trust.records import Record
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
 from gridsieve.records import log, store
-from gridsieve.records.rounding import rounded
 
 pytestmark = pytest.mark.serial
 
@@ -37,13 +35,10 @@ SPREAD = "--spread", "--slowdown", 1
 CAUGHT = {(f"isle-0/{place}", "isle-0/0") for place in (1, 2, 3)}
 
 
-def take_rows_back(commands, host: int, segments: int) -> None:
-    """As a power loss behind a slow network does: a dead host's last segments are nowhere."""
-    (folder,) = [path.parent for path in commands[host].out.glob("**/records")]
-    last = max(key for key in log.index([folder]) if key.host == host)
-    for path in log.files(folder):
-        kept = [e for e in log.entries(path) if e.head.key.number <= last.number - segments]
-        path.write_bytes(b"".join(entry.frame() for entry in kept))
+def take_rows_back(command) -> None:
+    """As a power loss does: a host's own copy of its log is not synced."""
+    for path in (path for folder in command.folders for path in log.files(folder)):
+        os.truncate(path, path.stat().st_size * 9 // 10)
 
 
 @pytest.mark.parametrize("count", [2, 3])
@@ -99,7 +94,6 @@ def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
 @pytest.mark.parametrize(
     ("count", "victim", "disk"), [(2, 0, "keep"), (2, 1, "keep"), (3, 0, "empty"), (3, 1, "empty")]
 )
-@LONG_OUTAGE
 def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     """It is kept away for 40 rounds, and the run lasts until it has been back for 150."""
     step = {"at": 100, "do": "load", "island": "isle-0", "scale": 1.3}
@@ -112,7 +106,7 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     if disk == "empty":
         shutil.rmtree(commands[victim].out)
     else:
-        take_rows_back(commands, victim, 2)
+        take_rows_back(commands[victim])
     wait_for(lambda: clock.round() > killed + 40)
     commands[victim] = part(victim, count, *SPREAD)
     commands[victim].says("started")
@@ -124,32 +118,23 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
 
     first, observer, witness = commands[0], f"isle-0/{victim}", f"isle-0/{1 - victim}"
     (restart,) = first.faults("restart", node=observer)
-    assert f"disk={disk}" in restart["detail"] and restart["until"] > killed + 40
-    assert killed - 50 <= restart["round"] <= killed + 1  # its backup had all but a second
+    assert killed - 50 <= restart["round"] <= killed + 1  # all but a second was confirmed
     assert first.promise("durable") == "held"
     assert first.isolations() == {(f"isle-0/{place}", "isle-0/2") for place in (0, 1, 3)}
     assert store.read(first.out / "state" / observer).notices
-    found = first.rows("verdicts", observer=observer, verdict="hijacked")
-    assert [row["round"] >= restart["until"] for row in found] == [False, True]
+    records = map(Record, store.read(first.out / "state" / observer).notices)
+    assert [record.accuser for record in records].count(victim) == 1  # not a second time
     assert first.rows("rounds", node=observer)[-1]["status"] == "ok"
-    gap = set(range(killed + 1, restart["until"]))
-    assert len(gap & first.rounds_of(witness)) > len(gap) / 2
     plant = {row["round"]: row for row in first.rows("plant", node=observer)}
-    if victim == 0:  # it ran the plant, which resumes where it was and makes up no past
-        assert not gap & plant.keys() and gap <= first.covered("no_plant", node=witness)
-        before, after = (
-            plant[max(set(plant) - set(range(killed + 1, ENDLESS)))],
-            plant[max(gap) + 1],
-        )
-        assert after["setpoint"] == before["setpoint"] != 1
-        held = [row for row in first.rows("rounds", node=witness) if row["round"] in gap]
-        still = {row["setpoint"] for row in held if row["round"] > killed + 20}
-        committed = held[-1]["committed"]  # on record as rounded until it was committed
-        assert held[-1]["setpoint"] == committed and still <= {committed, *rounded(committed)}
-        others = {row["setpoint"] for row in held if row["round"] > killed + 10} - still
-        assert len(set(rounded([*others]))) <= 1
+    gap = set(range(restart["round"], restart["until"]))
+    if victim == 0:  # it ran the plant, whose time has stood still
+        assert len(gap) <= 50 and plant.keys() | gap == {*range(first.manifest["rounds_run"])}
+        before = plant[max(round for round in plant if round < restart["round"])]
+        step = abs(plant[restart["round"]]["setpoint"] - before["setpoint"])
+        assert step < abs(before["setpoint"] - 1) / 20  # it goes on as in any round
     else:
-        assert gap <= plant.keys()
+        assert plant.keys() == {*range(first.manifest["rounds_run"])}
+        assert len(gap - first.rounds_of(witness)) <= max(1, len(gap) / 2)
 
 
 SLOW_KEYRING = """
@@ -182,28 +167,24 @@ def test_stored_isolations_survive_a_slow_start_and_any_host_injects(part, write
         assert [f"isle-0/{record.accuser}" for record in records].count(node) == 1
 
 
-SLOW_TO_HAND_OVER = """
+SLOW_TO_FETCH = """
 import asyncio
-from gridsieve.engine.cluster import messages, server
-answer, pauses = server.Server._answer, [4] * 4
-async def slowly(self, hello, request):
-    if isinstance(request, messages.Get) and pauses:
-        await asyncio.sleep(pauses.pop())
-        request = messages.Get(request.keys[:1] if pauses else request.keys)
-    return await answer(self, hello, request)
-server.Server._answer = slowly
+from gridsieve.records.mirror import Mirror
+async def slowly(self, ledger, *more, fetch=Mirror.fetch_spans):
+    await asyncio.sleep(16 if ledger.verdict else 0)
+    await fetch(self, ledger, *more)
+Mirror.fetch_spans = slowly
 """
 
 
-def test_hosts_stay_while_a_long_log_is_fetched_from_another(part, write, tmp_path):
-    """That takes 16 s, and host 2 waits for 12."""
-    write(scenario(100))
-    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_HAND_OVER)
-    slow = {1: {"PYTHONPATH": str(tmp_path)}}
-    commands = [part(index, 3, *SPREAD, "--wait", 12, env=slow.get(index)) for index in range(3)]
+def test_hosts_stay_while_host_0_fetches_long_logs(part, write, patched):
+    """That takes 16 s, and they wait for 12."""
+    write(scenario(100, islands=3))
+    slow = {0: patched(SLOW_TO_FETCH)}
+    commands = [part(index, 3, "--wait", 12, env=slow.get(index)) for index in range(3)]
     for command in commands:
         command.ends(0)
-    assert commands[0].manifest["complete"]
+    assert commands[0].manifest["complete"] and not (commands[1].out / "run.json").exists()
 
 
 @pytest.mark.parametrize("count", [2, 3])
@@ -215,17 +196,20 @@ def test_a_host_that_never_comes_back_is_lost_and_leaves_its_hijack_untested(par
     killed = commands[1].kill(first)
     shutil.rmtree(commands[1].out)
     first.ends(3)
-    assert [host["lost"] for host in first.manifest["hosts"]] == [False, True, False][:count]
+    assert "host 1 (127.0.0.2)" in first.text
+    if count == 2:  # the survivor cannot know that the other is dead
+        assert "gridsieve gather" in first.text and not (first.out / "summary.json").exists()
+        first = first.settled()
     (lost,) = first.faults("lost", node="isle-0/1")
     assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
-    assert first.manifest["contested"] == (count == 2)
-    reason, other = (first.settled() if count == 2 else first).summary["inconclusive"]
-    assert other.startswith("isle-0/1: event 0 (hijack at round 220) was not simulated")
-    assert reason.startswith("event 0 (hijack of isle-0/1) never") and not first.rows("events")
-    assert "host 1 (127.0.0.2)" in first.text
+    assert first.summary["status"] == "inconclusive" and not first.rows("events")
+    assert max(first.rounds_of("isle-0/0")) == 259
+    reasons = "\n".join(first.reasons)
+    assert "isle-0/1: event 0 (hijack at round 220) was not simulated" in reasons
+    assert "event 0 (hijack of isle-0/1) never" in reasons
 
 
-def test_records_are_handed_over_and_gathered_after_the_run(part, write, start):
+def test_two_hosts_go_on_after_both_have_ended_and_either_disk_has_the_run(part, write, start):
     write(scenario(120, hijack(40, "isle-0/0")))
     first, second = (part(index, 2, *SPREAD, "--wait", 6) for index in (0, 1))
     first.reach(70)
@@ -235,29 +219,34 @@ def test_records_are_handed_over_and_gathered_after_the_run(part, write, start):
     second, first = (part(index, 2, *SPREAD) for index in (1, 0))
     for command in (first, second):
         command.ends(0)
-    assert first.isolations() == CAUGHT and max(first.rounds_of("isle-0/1")) > 110
-    assert [row["until"] for row in first.faults("restart")] == [None, None]
+    assert first.isolations() == CAUGHT and max(first.rounds_of("isle-0/1")) == 119
+    summary, rounds = first.summary, first.rows("rounds")
 
     shutil.rmtree(first.out)  # the disk of host 0
-    gatherers = [part(index, 2, verb=["gather"]) for index in (0, 1)]
-    for command in gatherers:
+    before = {path: path.read_bytes() for path in second.out.rglob("*") if path.is_file()}
+    offline = start("offline", second.out / "host-1", verb=["gather"])
+    offline.ends(0)
+    assert all(path.read_bytes() == content for path, content in before.items())
+    for command in offline, *[part(index, 2, verb=["gather"]) for index in (0, 1)]:
         command.ends(0)
-        assert command.rounds_of("isle-0/1") == gatherers[0].rounds_of("isle-0/1")
-        assert max(command.rounds_of("isle-0/0")) > 20  # from its backup
+        assert command.summary == summary and len(command.rows("rounds")) == len(rounds)
 
 
-def test_a_failed_sync_of_a_log_ends_the_run_and_deletes_nothing(part, write, mishaps):
-    write(scenario(ENDLESS))
+def test_a_failed_sync_ends_its_host_and_deletes_nothing(part, write, mishaps):
+    write("open_ended = true\n" + scenario(ENDLESS))
     first, second = (
         part(index, 2, *SPREAD, env=mishaps.env() if index else {}) for index in (0, 1)
     )
     first.reach(40)
     mishaps.bad_disk.touch()
+    second.ends(3)
+    assert "host-1/" in second.text and re.search("Input/output error|disk I/O error", second.text)
+    second = part(1, 2, *SPREAD)
+    second.says("started")
+    operator.stop(second.out)
     for command in (first, second):
-        command.ends(3)
-        assert "Input/output error" in command.text and "host-1/records/1-0-" in command.text
-    assert "broken" not in first.summary["promises"].values()
-    assert max(first.rounds_of("isle-0/1")) >= 40 and log.index([second.out / "host-1"])
+        command.ends(0)
+    assert {*range(30)} < first.rounds_of("isle-0/1")
 
 
 def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):
@@ -326,7 +315,7 @@ def sshd(tmp_path):
             server.terminate()
 
 
-def test_one_command_starts_every_part_through_ssh(start, write, sshd):
+def test_one_command_starts_every_part_through_ssh(start, write, sshd, tmp_path):
     server, ssh = sshd
     hosts = ["--hosts", ",".join(NAMES[:2]), "--ssh", ssh, "--spread"]
     write(scenario(90, hijack(45, "isle-0/0")))
@@ -344,13 +333,17 @@ def test_one_command_starts_every_part_through_ssh(start, write, sshd):
     killed.reach(10)
     killed.process.kill()
     killed.process.wait()
-    feed = operator.Feed(killed.out)
     round = killed.round()
-    wait_for(lambda: any(segment.rounds > round + 30 for segment in feed.poll()))
-    stop_alone(killed.out)  # on host 1, which has run on
-    gathered = start("killed", *hosts[:-1], "--port", port, verb=["gather"])
-    gathered.ends_soundly()
-    assert max(gathered.rounds_of("isle-0/1")) > round + 30
+    resumed = start("killed", *hosts, "--port", port, "--rounds", ENDLESS)  # host 1 has run on
+    resumed.logs(round + 30)
+    operator.stop(resumed.out)
+    resumed.ends(0)
+    assert "still going on" not in resumed.text
+    (killed.out / "host-1").rename(data := tmp_path / "host-1")
+    shutil.rmtree(killed.out)
+    gathered = start("killed", *hosts[:-1], "--port", port, "--data", data.parent, verb=["gather"])
+    gathered.ends(0)
+    assert max(gathered.rounds_of("isle-0/1")) >= round + 30
     wait_for(lambda: not alive(far), 15)
 
 

@@ -4,21 +4,19 @@ import json
 import shutil
 import signal
 from contextlib import suppress
-from subprocess import TimeoutExpired
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, NAMES, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 from processes import alive
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster import commands
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import operator
 from gridsieve.records import log, store
-from gridsieve.runner import recording
+from gridsieve.runfolder import names
+from gridsieve.runner import live, recording
 
 pytestmark = pytest.mark.serial
 
@@ -29,7 +27,9 @@ SCREENED, AVERAGE = POLICY.format("screened", "Screened"), POLICY.format("baseli
 
 
 def files(folder) -> dict:
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    """But for the votes, which a host gives before it knows the run's terms."""
+    found = (path for path in folder.rglob("*") if not path.name.startswith(names.REGISTERS))
+    return {path: path.read_bytes() for path in found if path.is_file()}
 
 
 def two_hosts() -> list:
@@ -39,8 +39,8 @@ def two_hosts() -> list:
 def run_on_and_stop(clock, *hosts) -> None:
     """The first of the hosts has just been started again. All must reach the end."""
     hosts[0].says("started")
-    back = clock.round()
-    wait_for(lambda: clock.round() > back + 30)
+    back = max(command.logged() for command in hosts)
+    wait_for(lambda: any(command.logged() > back + 30 for command in hosts))
     end = operator.stop(hosts[0].out)
     for command in hosts:
         command.ends(0)
@@ -68,7 +68,6 @@ def test_a_rejoin_with_another_secret_or_plug_in_is_refused_by_name(part, write,
 
 
 @pytest.mark.parametrize("other", ["--hosts", "--out"])
-@LONG_OUTAGE
 def test_a_second_run_of_the_scenario_does_not_join_the_first(start, write, tmp_path, other):
     write(OPEN_ENDED)
     hosts = two_hosts()
@@ -90,42 +89,43 @@ def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, 
     write(scenario(100, hijack(40, "isle-0/1")))
     hosts = [*two_hosts(), "--data", "parts", "--wait", 9]
     old = start("old", *hosts, *SPREAD)
-    old.reach(20)
+    old.logs(20)
     family = old.family()
     old.process.kill()
     wait_for(lambda: not alive(family))
     shutil.copytree(old.out, tmp_path / "copy")
-    early = start("new", *hosts, *SPREAD)
-    assert early.process.wait(20) == 2 and str(old.out) in early.text
-
-    start("old", *hosts, verb=["gather"]).ends_soundly()
+    start("old", *hosts, verb=["gather"]).ends(3)
     new = start("new", *hosts, *SPREAD)
     new.ends(0)
     assert new.manifest["run"] != old.manifest["run"] and not new.faults("restart")
     copy = start("copy", *hosts, verb=["gather"])  # its part has been set aside by now
-    copy.ends_soundly()
+    copy.ends(3)
     assert copy.rounds_of("isle-0/1") == old.rounds_of("isle-0/1")
 
 
 def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write, tmp_path):
     write(OPEN_ENDED)
-    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first, second, third = (part(index, 3, *SPREAD) for index in range(3))
 
     def leave(command) -> None:
         command.says("started")
-        first.wait(30)
-        command.process.terminate()
+        first.logs(first.logged() + 30)
+        command.process.send_signal(signal.SIGINT)
         command.ends(0)
 
     leave(second)
-    leave(part(1, 2, *SPREAD))
-    first.process.terminate()
-    first.ends(0)
+    leave(part(1, 3, *SPREAD))
+    first.process.send_signal(signal.SIGINT)
+    for command in first, third:
+        command.ends(0)
     assert "disk=keep" in first.faults("restart", node="isle-0/1")[0]["detail"]
     old = first.manifest["run"]
     first.out.rename(tmp_path / "kept")
-    second, first = (part(index, 2, *SPREAD) for index in (1, 0))
-    run_on_and_stop(first, first, second)
+    for command in [part(index, 3, *SPREAD, "--wait", 5) for index in (1, 2, 0)]:
+        command.ends(3)  # host 1 has not heard of the end
+        assert "started" not in command.text and "name a new --out" in command.text
+    second, third, first = (part(index, 3, *SPREAD, out=f"new{index}") for index in (1, 2, 0))
+    run_on_and_stop(first, first, second, third)
     assert first.manifest["run"] != old and not first.faults("restart")
 
 
@@ -133,17 +133,17 @@ def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write
 def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, data):
     write(OPEN_ENDED)
     options = *SPREAD, *data, "--wait", 15
-    first, second = (part(index, 2, *options, out="old") for index in range(2))
+    first, second, third = (part(index, 3, *options, out="old") for index in range(3))
     first.reach(30)
-    second.process.terminate()
+    second.process.send_signal(signal.SIGINT)
     second.ends(0)
-    second = part(1, 2, *options, "--wait", 40, out="new")
-    first.wait(150)  # time enough to join the wrong run
-    assert second.process.poll() is None and "rejoining" not in second.text, second.text
-    first.process.terminate()
-    first.ends(0)
-    new = part(0, 2, *options, out="new")
-    run_on_and_stop(new, new, second)
+    (early := part(1, 3, *options, out="new")).ends(2)
+    assert str(first.out) in early.text
+    first.process.send_signal(signal.SIGINT)
+    for command in first, third:
+        command.ends(0)
+    new, second, third = (part(index, 3, *options, out="new") for index in range(3))
+    run_on_and_stop(new, new, second, third)
     assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
 
 
@@ -164,20 +164,16 @@ def test_a_guest_with_data_takes_orders_for_its_out(part, write, tmp_path):
     assert first.summary["rounds_run"] == end
 
 
-def test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name(part, write):
+def test_a_store_that_is_not_the_nodes_own_gives_way_to_the_logged_one(part, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
-    second.says("started")
-    wait_for(lambda: len(list(second.out.glob("host-1/state/*/*/store"))) == 2)
+    first.logs(60)
     ours, theirs = sorted(second.out.glob("host-1/state/*/*/store"))
     wait_for(lambda: store.read(theirs.parent).setpoint)
     second.kill(first)
-    kept = ours.read_bytes()
     shutil.copy(theirs, ours)
-    refused = part(1, 2, *SPREAD)
-    assert refused.process.wait(20) == 2 and f"{ours}: this store is of another" in refused.text
-    ours.write_bytes(kept)
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
+    assert first.promise("durable") == "held"
 
 
 def test_gather_from_hosts_writes_nothing_into_a_folder_of_other_things(part, write, tmp_path):
@@ -231,7 +227,7 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
         return answer
 
     monkeypatch.setattr(Hosts, "may_use", and_the_guest_comes)
-    monkeypatch.setattr(commands, "run", lambda *_, **__: ran.append(True))
+    monkeypatch.setattr(live, "run", lambda *_, **__: ran.append(True))
     model = scenarios.loads(scenario(10))
     recording.record(model, out, hosts=Hosts(NAMES, index=0))
     assert ran and (out / "scenario.toml").read_text() == scenarios.dumps(model)
@@ -239,12 +235,12 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
 
 DIES_JUDGING = """
 import os
-from gridsieve.cli import runs
-runs.judged = lambda *arguments: os._exit(9)
+from gridsieve.runner import live
+live.gather = lambda *_, **__: os._exit(9)
 """
 
 
-@pytest.mark.parametrize("guest", ["stands by", "has given up"])
+@pytest.mark.parametrize("guest", ["stands by", "stands in"])
 def test_a_replacement_for_a_host_0_that_died_judging_gives_that_runs_verdict(
     part, write, tmp_path, guest
 ):
@@ -255,20 +251,21 @@ def test_a_replacement_for_a_host_0_that_died_judging_gives_that_runs_verdict(
     first.ends(9)
     run = first.manifest["run"]
     shutil.rmtree(first.out)
-    if guest == "has given up":
+    if guest == "stands in":
         second.ends(0)
-        second = part(1, 2, *SPREAD)
-    for command in (part(0, 2, *SPREAD, "--wait", 9), second):
-        command.ends(0)
-    assert first.manifest["run"] == run and len(first.rounds_of("isle-0/0")) > 70
+        judged = second
+    else:
+        for command in (part(0, 2, *SPREAD, "--wait", 9), second):
+            command.ends(0)
+        judged = first
+    assert judged.manifest["run"] == run and len(judged.rounds_of("isle-0/0")) > 70
 
-    shutil.rmtree(first.out)  # after the verdict, the same commands are a new run
+    shutil.rmtree(judged.out)  # after the verdict, the same commands are a new run
     for command in [part(index, 2, *SPREAD) for index in range(2)]:
         command.ends(0)
     assert first.manifest["run"] != run
 
 
-@LONG_OUTAGE
 def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
@@ -283,7 +280,6 @@ def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):
 
 @pytest.mark.parametrize("victim", [0, 1])
 @pytest.mark.parametrize("source", ["its folder", "the hosts"])
-@LONG_OUTAGE
 def test_a_host_rejoins_after_a_gather(part, start, write, victim, source):
     write(OPEN_ENDED)
     hosts = [part(index, 2, *SPREAD) for index in range(2)]
@@ -334,20 +330,8 @@ def test_a_try_to_rejoin_on_a_full_disk_does_not_end_the_run(part, write, tmp_pa
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
 
 
-def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
-    write(scenario(ENDLESS))
-    hosts = [part(index, 2, *SPREAD) for index in range(2)]
-    hosts[0].reach(30)
-    for command in hosts:
-        command.kill(hosts[0])
-    start("host0", verb=["gather"]).ends(3)
-    before = files(hosts[0].out)
-    assert part(0, 2, *SPREAD).process.wait(20) == 2
-    assert files(hosts[0].out) == before
-
-
 @pytest.mark.parametrize("old", ["a machine that is put back", "a snapshot"])
-def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path, old):
+def test_a_restart_on_an_outdated_disk_loses_no_isolation(part, write, tmp_path, old):
     write("open_ended = true\n" + scenario(ENDLESS))
     first, second = (part(index, 2, *SPREAD) for index in range(2))
     first.reach(30)
@@ -361,20 +345,20 @@ def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path,
         second = part(1, 2, *SPREAD)
         second.says("started")
     lie = {key: value for key, value in hijack(0, "isle-0/2").items() if key != "at"}
-    first.reach(operator.inject(first.out, lie).event.at + 80)
+    first.logs(operator.inject(first.out, lie).event.at + 80)
     second.kill(first)
     shutil.rmtree(second.out)
     (tmp_path / "old").rename(second.out)
-    if old == "a snapshot":  # its log is then as new as any, but not its stores
-        frames = [entry.frame() for entry in log.index([first.out]).values()]
-        log.Log(second.out / "host-1", 1, 0, sync=False).append(*frames)
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
-    assert "disk=old" in first.faults("restart", node="isle-0/1")[-1]["detail"]
-    assert first.summary["promises"]["durable"] == "held"
+    restart = first.faults("restart", node="isle-0/1")[-1]
+    assert "disk=keep" in restart["detail"] and first.promise("durable") == "held"
+    reloaded = first.rows("verdicts", observer="isle-0/1", verdict="hijacked")[-1]
+    assert reloaded["round"] >= restart["round"]
 
 
-@pytest.mark.parametrize(("victim", "name"), [(1, "host-1/records/part.json"), (0, "run.json")])
-@LONG_OUTAGE
+@pytest.mark.parametrize(
+    ("victim", "name"), [(1, f"host-1/records/{names.LABEL}"), (0, "run.json")]
+)
 def test_a_host_rejoins_although_a_file_that_names_its_run_is_damaged(part, write, victim, name):
     write(OPEN_ENDED)
     hosts = [part(index, 2, *SPREAD) for index in range(2)]
@@ -393,15 +377,14 @@ socket.gethostbyname = lambda name: json.loads(pathlib.Path("names.json").read_t
 
 
 @pytest.mark.parametrize("victim", [0, 1])
-@LONG_OUTAGE
 def test_a_replacement_may_have_another_address_than_its_name_had(start, write, tmp_path, victim):
     write(OPEN_ENDED)
     (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
-    names, env = {"alder": NAMES[0], "birch": NAMES[1]}, {"PYTHONPATH": str(tmp_path)}
-    options = "--hosts", ",".join(names), "--port", free_port(), *SPREAD
+    known, env = {"alder": NAMES[0], "birch": NAMES[1]}, {"PYTHONPATH": str(tmp_path)}
+    options = "--hosts", ",".join(known), "--port", free_port(), *SPREAD
 
     def part(index):
-        (tmp_path / "draft.json").write_text(json.dumps(names))
+        (tmp_path / "draft.json").write_text(json.dumps(known))
         (tmp_path / "draft.json").replace(tmp_path / "names.json")
         return start(f"host{index}", *options, "--host-index", index, env=env)
 
@@ -410,12 +393,12 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     clock.reach(50)
     hosts[victim].kill(clock)
     shutil.rmtree(hosts[victim].out)
-    names[list(names)[victim]] = NAMES[2]
+    known[list(known)[victim]] = NAMES[2]
     hosts[victim] = part(victim)
     hosts[victim].says("started")
     clock.wait(50)
     restarted = operator.inject(hosts[1].out, {"do": "crash", "nodes": ["isle-0/0"], "for": 10})
-    clock.reach(restarted.event.until + 60)
+    wait_for(lambda: any(one.logged() > restarted.event.until + 60 for one in hosts))
     end = operator.stop(clock.out)
     for command in hosts:
         command.process.wait(30)
@@ -426,24 +409,12 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")
 
 
-BEHIND_NAT = """
-from gridsieve.engine.live.configs import Configs
-monitor = Configs._monitor
-Configs._monitor = lambda self: monitor(self)._replace(address="127.0.1.1")
-"""
-
-
-@pytest.mark.parametrize(
-    ("more", "forgotten"),
-    [("", False), (BEHIND_NAT, False), (BEHIND_NAT, True)],
-    ids=["plain", "it does not know its address", "nor does any host any more"],
-)
-@LONG_OUTAGE
+@pytest.mark.parametrize("forgotten", [False, True], ids=["plain", "no host knows its address"])
 def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
-    start, write, tmp_path, more, forgotten
+    start, write, tmp_path, forgotten
 ):
     write(OPEN_ENDED)
-    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + more)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
     options, env = ("--hosts", "alder,birch", "--port", free_port()), {"PYTHONPATH": str(tmp_path)}
 
     def part(name, index, birch):
@@ -461,7 +432,7 @@ def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
         clock = part("host0", 0, NAMES[2])
     clock.wait(50)
     old.signal_all(signal.SIGCONT)
-    old.says("another host 1 has taken over")
+    old.says("another machine has replaced this one as host 1")
     old.ends(3)
     run_on_and_stop(clock, spare, clock)
 
@@ -469,16 +440,15 @@ def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
 # The host that has the mishaps sends nothing over TCP either while they cut it off.
 CUT_OFF_ALONE = """
 import os
-from gridsieve.engine.cluster.channel import Channel
-async def or_lose(self, message, send=Channel.send):
+from gridsieve.system.channel import ByteChannel
+async def or_lose(self, message, send=ByteChannel.send_bytes):
     if os.path.exists(os.environ.get("CUT", "")):
         raise ConnectionError("cut off")
     await send(self, message)
-Channel.send = or_lose
+ByteChannel.send_bytes = or_lose
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stop names no start")
 def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, mishaps):
     write(OPEN_ENDED)
     (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + CUT_OFF_ALONE)
@@ -490,34 +460,31 @@ def test_the_failure_of_a_replaced_machine_ends_no_run(start, write, tmp_path, m
         return start(name, *options, "--host-index", index, env=env | more)
 
     first, old = part("host0", 0, NAMES[1]), part("host1", 1, NAMES[1], **mishaps.env())
-    old.says("started")
+    for command in first, old:
+        command.says("started")
     mishaps.cut.touch()
-    part("spare", 1, NAMES[2]).says("started")
+    (spare := part("spare", 1, NAMES[2])).says("started")
     first.kill()
     (first := part("host0", 0, NAMES[2])).says("started")
     mishaps.bad_disk.touch()
-    wait_for(lambda: (saved := PartFile(old.out / "host-1").saved) and saved.stop)
     mishaps.cut.unlink()
-    with suppress(TimeoutExpired):
-        first.process.wait(60)
-        assert "Input/output error" in first.text
-        pytest.fail("the run has ended")
+    old.ends(3)
+    run_on_and_stop(first, first, spare)
 
 
 NO_WAY = """
 import os
-from gridsieve.engine.cluster.client import Client
-connect = Client._connect
+from gridsieve.ledger.transport import TcpNetwork
+connect = TcpNetwork._connect
 def or_not(*arguments):
     if os.path.exists("amiss"):
         print(file=open("tries", "a"))
         raise TimeoutError("timed out")
     return connect(*arguments)
-Client._connect = or_not
+TcpNetwork._connect = or_not
 """
 
 
-@LONG_OUTAGE
 def test_a_judged_host_0_waits_for_a_host_that_it_cannot_reach(part, start, write, tmp_path):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
@@ -533,7 +500,6 @@ def test_a_judged_host_0_waits_for_a_host_that_it_cannot_reach(part, start, writ
     run_on_and_stop(first, back, second)
 
 
-@LONG_OUTAGE
 def test_a_verdict_from_before_its_last_start_does_not_bar_host_0(part, start, write):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD) for index in range(2))
@@ -546,7 +512,6 @@ def test_a_verdict_from_before_its_last_start_does_not_bar_host_0(part, start, w
     for command in (back, second):
         command.kill(first)
     back = part(0, 2, *SPREAD)
-    back.says("started")
     second = part(1, 2, *SPREAD)
     second.says("started")
     run_on_and_stop(first, back, second)
@@ -559,7 +524,7 @@ def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start,
 
     def is_a_part(process):
         with suppress(psutil.NoSuchProcess):  # it has just ended
-            return "cluster.ssh" in " ".join(process.cmdline())
+            return "runner.far_end" in " ".join(process.cmdline())
 
     def parts():
         return set(filter(is_a_part, alive(psutil.Process(run.process.pid).children())))
@@ -567,6 +532,6 @@ def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start,
     (told,) = parts()
     told.terminate()
     (again,) = wait_for(lambda: parts() - {told}, 20)
-    wait_for(lambda: len({key.incarnation for key in log.index([run.out / "host-1"])}) > 1)
+    wait_for(lambda: len({key.epoch for key in log.index([run.out]) if key.seat}) > 1)
     run_on_and_stop(run, run)
     assert not alive([again])

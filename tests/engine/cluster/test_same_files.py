@@ -1,9 +1,10 @@
 """All hosts of a run have the same programs, and the same data for its plug-ins."""
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
+from gridsieve.records.mirror import read_ledger
 
 pytestmark = pytest.mark.serial
 
@@ -21,6 +22,10 @@ OPTIONS = (
     *("--set", 'control.options={table="table.csv",log="log.txt"}'),
     *("--set", 'program=[{nodes=["isle-0/1"],command=["./firmware"]}]'),
 )
+
+
+def has_entered_an_output(host):
+    return any(b"output" in note.payload for note in read_ledger(host.out).notes["inputs"])
 
 
 def test_a_host_with_other_files_is_refused_but_not_for_those_that_the_run_made(
@@ -186,28 +191,38 @@ class Mine(Screened):
             open("log.txt", "ab", 0).write(b"more")
         return super().steer(own, message)
 """
+DIES_BEFORE_IT_TELLS = """
+import asyncio
+from gridsieve.engine.cluster.inputs import Inputs
+Inputs.keep_telling = lambda *_: asyncio.sleep(0)
+"""
 LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
 
 
 @pytest.mark.parametrize(
-    ("opening", "out"),
+    ("opening", "out", "is_untold"),
     [
-        ('open("log.txt", "a")', None),
-        ('open("log.txt", "w").close()', "empty"),
-        ("None", None),
-        pytest.param("None", "empty", marks=LATE),
+        ('open("log.txt", "a")', None, False),
+        ('open("log.txt", "w").close()', "empty", False),
+        ("None", None, True),
+        ("None", "empty", False),
+        pytest.param("None", "empty", True, marks=LATE),
     ],
-    ids=["held", "emptied", "late", "late and no disk"],
+    ids=["held", "emptied", "late", "late and no disk", "and lost at once"],
 )
-@LONG_OUTAGE
-def test_the_log_of_an_earlier_run_bars_no_rejoin(part, write, tmp_path, opening, out):
+def test_the_log_of_an_earlier_run_bars_no_rejoin(
+    part, write, tmp_path, patched, opening, out, is_untold
+):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     (tmp_path / "mine.py").write_text(LOGGER.format(opening))
     (tmp_path / "log.txt").write_text("earlier")
     options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
-    first, second = (part(index, 2, *options) for index in range(2))
+    env = patched(DIES_BEFORE_IT_TELLS) if is_untold else None
+    first, second = part(0, 2, *options), part(1, 2, *options, env=env)
     first.reach(20)
     wait_for(lambda: "more" in (tmp_path / "log.txt").read_text())
+    if opening == "None" and out and not is_untold:  # else it is the open bug
+        wait_for(lambda: has_entered_an_output(first))
     second.kill(first)
     again = part(1, 2, *options, out=out or second.out.name)
     wait_for(lambda: "started" in again.text or again.process.poll() is not None)
@@ -227,3 +242,18 @@ def test_nor_do_the_hosts_different_logs_of_an_earlier_run_bar_the_start(
     options = "--set", f'control.options={{log="{option}"}}'
     for host in in_two_homes(part, tmp_path, "2", policy, *options):
         assert host.process.wait(120) == 0, host.text
+
+
+def test_an_island_that_is_taken_over_brings_its_own_files(part, write, tmp_path):
+    write(scenario(200, islands=3))
+    reading = "open(f'gains/{site.name[:6]}').read()"
+    (tmp_path / "mine.py").write_text("import os" + IMPORTER.format("", reading))
+    (tmp_path / "gains").mkdir()
+    for island in range(3):
+        (tmp_path / "gains" / f"isle-{island}").write_text(str(island))
+    first, second, third = (part(index, 3, "--policy", "mine.py:Mine") for index in range(3))
+    second.logs(20, island=1)
+    second.process.terminate()
+    for host, status in (first, 0), (second, 3), (third, 0):
+        host.ends(status)
+    assert first.faults("restart", node="isle-1/0")

@@ -1,1 +1,1 @@
-from live_fixtures import long_outage, mishap_library, mishaps, part, start, write  # noqa: F401
+from live_fixtures import mishap_library, mishaps, part, patched, start, write  # noqa: F401

@@ -26,10 +26,14 @@ def start(tmp_path):
 
 
 @pytest.fixture
-def long_outage(monkeypatch):
-    """Where the test asks for status 0, 3 will do, if its only cause is what the outage took."""
-    causes = " was away for ", " was not simulated, because ", " was lost with every disk"
-    monkeypatch.setattr(Command, "excused", causes)
+def patched(tmp_path):
+    """Gives the environment in which every process of a command begins with this code."""
+
+    def patched(code):
+        (tmp_path / "sitecustomize.py").write_text(code)
+        return {"PYTHONPATH": str(tmp_path)}
+
+    return patched
 
 
 @pytest.fixture
@@ -48,6 +52,7 @@ class Mishaps:
         self.firewall = self._flags["FIREWALL"] = folder / "FIREWALL"
         self.one_port = self._flags["ONE_PORT"] = folder / "ONE_PORT"
         self.within_a_host = self._flags["WITHIN_A_HOST"] = folder / "WITHIN_A_HOST"
+        self.full_disk = self._flags["FULL_DISK"] = folder / "FULL_DISK"
         self.no_address = self._flags["NO_ADDRESS"] = folder / "NO_ADDRESS"
 
     def env(self) -> dict:

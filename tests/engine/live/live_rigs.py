@@ -7,36 +7,20 @@ import signal
 import subprocess
 import sys
 import time
-import tomllib
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
-import pytest
 from processes import alive, is_judge
 
-from gridsieve.engine.live import operator
-from gridsieve.errors import InputError
+from gridsieve.engine.live.part import Part
+from gridsieve.records import log
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
-MOST_AWAY_ROUNDS = 100  # 2 s of the grid's time
-LAST_SAMPLE_SERVES = 12  # rounds, at most, until a controller counts as without its plant
-# For a test whose host may be away for over 2 s: see journal/held-means-that-it-ran.md.
-LONG_OUTAGE = pytest.mark.usefixtures("long_outage")
-# For sitecustomize.py: no host answers another while the file "cut" exists.
-CUT_OFF = """
-import os
-from gridsieve.engine.cluster.client import Client
-async def ask(*given, ask=Client.ask, **named):
-    if os.path.exists("cut"):
-        given[0].close()
-        raise TimeoutError("timed out")
-    return await ask(*given, **named)
-Client.ask = ask
-"""
 
 
 def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4) -> str:
@@ -46,6 +30,17 @@ def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4)
     for event in events:
         lines += ["[[event]]", *(f"{key} = {json.dumps(value)}" for key, value in event.items())]
     return "\n".join(lines) + "\n"
+
+
+def part_of(model, folder: Path, hosts: int = 1, **more) -> Part:
+    """Of a cell that has all the islands."""
+    islands, names = list(range(len(model.islands))), NAMES[:hosts]
+    crew = {"names": names, "addresses": names, "capacities": [1] * hosts}
+    return Part(model, folder, islands, "0" * 16, key, **crew | more)
+
+
+def key(purpose: str) -> bytes:
+    return sha256(purpose.encode()).digest()
 
 
 def hijack(at: int, node: str) -> dict:
@@ -60,12 +55,6 @@ def wait_for(condition, seconds: float = 60.0):
     return result
 
 
-def stop_alone(out: Path) -> None:
-    """On the last host that runs. It cannot know that the others are dead, and not cut off."""
-    with pytest.raises(InputError, match="no other has answered"):
-        operator.stop(out)
-
-
 def during(clock: "Command", rounds: int, begin, end) -> set[int]:
     """Keep a fault up for so many rounds. Returns those that surely lay inside it."""
     begin()
@@ -77,8 +66,6 @@ def during(clock: "Command", rounds: int, begin, end) -> set[int]:
 
 class Command:
     """One ``gridsieve run``, with its output in a file."""
-
-    excused: tuple[str, ...] = ()  # words of the reasons for status 3 that a test does not mind
 
     def __init__(
         self, folder: Path, out: str, *options, secret: str = SECRET, env=None, verb=None, **popen
@@ -92,12 +79,12 @@ class Command:
             "--no-report",
             *map(str, options),
         ]
-        with self._log.open("w") as log:
+        with self._log.open("w") as file:
             self.process = subprocess.Popen(
                 [sys.executable, "-m", "gridsieve", *words],
                 cwd=folder,
-                stdout=log,
-                stderr=log,
+                stdout=file,
+                stderr=file,
                 env=os.environ | {"GRIDSIEVE_SECRET": secret} | (env or {}),
                 start_new_session=True,
                 **popen,
@@ -131,33 +118,32 @@ class Command:
         self.reach(self.round() + rounds)
 
     def ends(self, *statuses: int) -> None:
-        status = self.process.wait(120)
-        if status == 3 and 0 in statuses and self.excused and self._has_only_excused_reasons():
-            return
-        assert status in statuses, self.text
-
-    def _has_only_excused_reasons(self) -> bool:
-        is_judged = (self.out / "summary.json").exists() and "error:" not in self.text
-        return is_judged and bool(self.summary["inconclusive"]) and not self.reasons
+        assert self.process.wait(120) in statuses, self.text
 
     @property
     def reasons(self) -> list[str]:
-        """For which it is inconclusive, but for those that are ``excused``."""
-        given = self.summary["inconclusive"]
-        return [one for one in given if not any(words in one for words in self.excused)]
+        """For which it is inconclusive."""
+        return self.summary["inconclusive"]
 
     def promise(self, name: str) -> str:
-        """What became of it. One that was put to the test counts as held beside excused reasons."""
-        found = self.summary["findings"][name]
-        is_excused = self.excused and self._has_only_excused_reasons() and found["margins"]
-        return "held" if is_excused else str(found["status"])
+        return self.summary["findings"][name]["status"]
 
-    def ends_contested(self) -> None:
-        """With 3, for the one reason that the missing hosts may have given a verdict too."""
-        self.ends(3)
-        (reason,) = self.reasons
-        assert "another host may have given a verdict" in reason
-        assert (self.out / "manifest.sha256").exists()
+    def logged(self, island: int = 0) -> int:
+        """The rounds of an island that are confirmed, as far as this host has their records."""
+        frames = [entry.outline() for entry in log.index(self.folders).values()]
+        own = {one.key.id for one in frames if one.start and island in one.start.epochs}
+        counted = (one for one in frames if one.key.id in own and one.key.seat == 0)
+        return max((one.rounds for one in counted), default=0)
+
+    def logs(self, rounds: int, island: int = 0) -> None:
+        """Wait until it has so many."""
+        wait_for(lambda: self.logged(island) >= rounds or self.process.poll() is not None)
+        assert self.process.poll() is None, self.text
+
+    @property
+    def folders(self) -> list[Path]:
+        """Those in which it may keep its records."""
+        return [self.out, *self.out.glob("host-*")]
 
     def settled(self) -> "Command":
         """Gather once this has ended, as a user does who knows the missing hosts to be lost."""
@@ -165,38 +151,6 @@ class Command:
         gathering = Command(self.out.parent, self.out.name, verb=["gather"])
         gathering.ends(0, 1, 3)
         return gathering
-
-    def ends_soundly(self) -> None:
-        """With 3 if a host was lost so early that an island is untested, and else with 0.
-
-        When it was lost is up to the scheduler, so that is read from the plant's rows.
-        """
-        self.ends(0, 3)
-        last: dict[str, int] = {}
-        for row in self.rows("plant"):
-            island = row["node"].partition("/")[0]
-            last[island] = max(last.get(island, 0), row["round"])
-        due = {
-            3 * any(self._is_untested(island, round + late) for island, round in last.items())
-            for late in (0, LAST_SAMPLE_SERVES)
-        }
-        assert self.process.returncode in due, self.text
-        reasons = self.summary["inconclusive"]
-        assert bool(reasons) == bool(self.process.returncode), self.text
-        causes = "was away for", "was not simulated", "the node away"
-        assert all(any(words in one for words in causes) for one in reasons), reasons
-
-    def _is_untested(self, island: str, lost: int) -> bool:
-        """By "A host that stays away" in docs/verify.md, if all events are lasting hijacks."""
-        rounds = self.manifest["rounds_run"]
-        isolated = {subject for _, subject in self.isolations()}
-        return rounds - lost > MOST_AWAY_ROUNDS or any(
-            node.startswith(f"{island}/")
-            and event["at"] < rounds
-            and lost < min(event["at"] + (1 if node in isolated else 50), rounds)
-            for event in tomllib.loads((self.out / "scenario.toml").read_text())["event"]
-            for node in event["nodes"]
-        )
 
     def family(self) -> list[psutil.Process]:
         return psutil.Process(self.process.pid).children(recursive=True)

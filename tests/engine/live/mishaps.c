@@ -7,7 +7,8 @@
  *   WITHIN_A_HOST  all of those hit the datagrams to its own address too
  *   NO_ADDRESS no datagram can be sent at all
  *   SLOW_DISK  a sync of a store takes the milliseconds that the file holds, or 300
- *   BAD_DISK   a sync of a log fails
+ *   BAD_DISK   a sync of a log, or of the votes on one, fails
+ *   FULL_DISK  a sync of a controller's store fails
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -130,8 +131,12 @@ int fdatasync(int descriptor) {
     sprintf(link, "/proc/self/fd/%d", descriptor);
     if (readlink(link, path, sizeof path - 1) < 0) return -1;
     if (on("SLOW_DISK") && strstr(path, "/store")) usleep(1000 * sync_ms());
-    if (on("BAD_DISK") && strstr(path, ".log")) {
+    if (on("BAD_DISK") && strstr(path, "/records/")) {
         errno = EIO;
+        return -1;
+    }
+    if (on("FULL_DISK") && strstr(path, "/state/")) {
+        errno = ENOSPC;
         return -1;
     }
     return REAL(fdatasync)(descriptor);

@@ -11,6 +11,7 @@ from test_live_waiting import A, is_whole, policy
 
 from gridsieve.engine.live.processes import status
 from gridsieve.engine.live.processes.backgrounds import BackgroundWatch
+from gridsieve.engine.live.processes.owntime import Background
 from gridsieve.records.observations import ByKind, Overrun, SlowCode
 from gridsieve.system import kernel
 from gridsieve.system.processes import memory_file
@@ -23,7 +24,7 @@ WAYS = {
 }
 
 
-def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S"):
+def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S", born=0, pids=None):
     """What is told in 60 strict rounds of 1 s, if a process wants a core in these spans."""
     descriptor = memory_file("page", status.PAGE)
     pages, told, now = status.StatusPages(descriptor, 0, 1), [], 0.0
@@ -34,11 +35,13 @@ def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S"):
         return speed * (pid == worker) * sum(max(0, min(now, end) - at) for at, end in bursts)
 
     def family(_):
-        return {9: False, 10: False} | {worker: any(at <= now < end for at, end in bursts)}
+        wants_a_core = any(at <= now < end for at, end in bursts)
+        return {9: False, 10: False} | ({worker: wants_a_core} if now >= born else {})
 
     monkeypatch.setattr(kernel, "family", family)
     monkeypatch.setattr(kernel, "cpu_seconds", cpu_seconds)
     monkeypatch.setattr(kernel, "children", lambda *_: {10})
+    monkeypatch.setattr(kernel, "newest_pid", lambda: pids(now) if pids else 10)
     monkeypatch.setattr(kernel, "state", lambda _: state)
     watch = BackgroundWatch(pages, {0: (A, 0.0)}, 1.0, told.append)
     while (now := watch.due()) < 60:
@@ -66,6 +69,25 @@ class TestInStrictTime:
 
     def test_nor_is_work_that_only_lacks_a_core(self, monkeypatch, worker):
         assert not watched(monkeypatch, [(10, 50)], 0.02, worker)[Overrun]
+
+
+def test_a_family_is_not_searched_again_while_no_process_starts(monkeypatch):
+    searches, background = [], Background(9)
+    monkeypatch.setattr(kernel, "family", lambda pid: searches.append(pid) or {pid: False})
+    monkeypatch.setattr(kernel, "cpu_seconds", lambda _: 0.0)
+    monkeypatch.setattr(kernel, "children", lambda *_: set())
+    assert not any(background.goes_on(1.0, newest_pid=10) for _ in range(60))
+    assert len(searches) == 3
+
+
+@pytest.mark.parametrize(
+    "pids",
+    [lambda now: 10 + (now >= 30), lambda now: 10 + (now >= 28), int, lambda _: None],
+    ids=["quiet machine", "id before the process", "busy machine", "kernel does not say"],
+)
+def test_an_orphan_that_starts_late_is_found(monkeypatch, pids):
+    (slow,) = watched(monkeypatch, [(30, math.inf)], worker=11, born=30, pids=pids)[SlowCode]
+    assert slow.own_ms > 24_000
 
 
 def test_rounds_that_follow_each_other_on_a_full_core_are_no_background(monkeypatch):

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, scenario, wait_for
+from live_rigs import ENDLESS, scenario, wait_for
 
 from gridsieve.engine.live import operator
 
@@ -38,7 +38,6 @@ class SoftStart(Forgetful):
 
 
 @pytest.mark.parametrize("plant", ["Told", "Seldom", "Forgetful"])
-@LONG_OUTAGE
 def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, tmp_path, plant):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = f'plant = "mine.py:{plant}"\nplant_options.charge_ah.0 = 100.0\n'
@@ -49,26 +48,25 @@ def test_a_replacement_with_an_empty_disk_has_the_batterys_charge(part, write, t
     first.kill()
     shutil.rmtree(first.out)
     before = charges(tmp_path)
+    (tmp_path / "charge").unlink()
     first = part(0, 2, "--spread", "--slowdown", 1)
     first.says("started")
-    first.wait(30)
+    first.logs(first.logged() + 30)
     operator.stop(first.out)
     for command in (first, second):
         command.ends(0)
 
-    back, charge = min(one for one in charges(tmp_path).items() if one[0] not in before)
-    last_logged = max(round for row in first.rows("plant") if (round := row["round"]) < back)
+    back = first.faults("restart", node="isle-0/0")[0]["until"]
+    last_logged, charge = back - 1, charges(tmp_path)[back]
     assert before[last_logged] < before[10] < 100
     assert ("starts afresh" in first.text) == (plant == "Forgetful")
     if plant == "Forgetful":
         assert charge == 100
     else:
         assert charge < before[last_logged]
-        assert charge == before.get(last_logged + 1, charge) or plant == "Told"
-        assert charge in before.values() or charge < before[max(before)]
+        assert charge == pytest.approx(before.get(back, charge), abs=1e-6)
 
 
-@LONG_OUTAGE
 def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, write, tmp_path):
     (tmp_path / "mine.py").write_text(EXAMPLE.read_text() + PLANTS)
     own = 'plant = "mine.py:SoftStart"\n'
@@ -77,9 +75,8 @@ def test_the_start_up_of_a_plant_that_starts_afresh_does_not_break_safe(part, wr
     first.reach(250)
     wait_for(lambda: len(charges(tmp_path)) > 300)
     second.kill(first)
-    last = max(charges(tmp_path))
-    part(1, 2).says("started")
-    wait_for(lambda: sum(round > last for round in charges(tmp_path)) > 100)
+    (second := part(1, 2)).says("started")
+    second.logs(second.logged(1) + 100, 1)
     operator.stop(first.out)
     first.ends(3)
     (reason,) = first.reasons

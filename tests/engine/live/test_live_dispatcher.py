@@ -1,277 +1,248 @@
-"""In which round of its cell an order takes effect. A round lasts an hour, so time stands still."""
-
-import os
-import re
-import time
-from functools import partial
-from unittest.mock import Mock
+"""In which round an order takes effect, under whichever owner."""
 
 import pytest
+from desk_rigs import Fleet
 from live_rigs import scenario
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.dispatcher import Dispatcher, Running
-from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.peers import Peers
-from gridsieve.engine.live.processes import clock
-from gridsieve.engine.live.timetable import Timetable
 from gridsieve.errors import InputError
 from gridsieve.records import orders
-from gridsieve.records.orders import Stop
+from gridsieve.records.observations import OrderPosted, Prolonged
+from gridsieve.records.orders import Injected, Stop
+from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event
-from gridsieve.system.processes import memory_file
 
-MODEL = replace(scenarios.loads(scenario(9000, islands=2, controllers=8)), round_ms=3.6e6)
-ALONE = Peers().rounds, Peers().posted
-
-
-def dispatcher(folder, host, hosts=2, model=MODEL, **options):
-    """The wall clock is in the middle of round 5000."""
-    names = [f"127.0.0.{at + 1}" for at in range(hosts)]
-    part = Part(model, folder, host=host, names=names, addresses=names, **options)
-    own, epoch = Dispatcher(model, host, len(names)), time.monotonic() - 5000.5 * 3600
-    own.timetable = Timetable(part, 3600.0, epoch)
-    return own
+MODEL = scenarios.loads(scenario(9000, islands=2, controllers=8))
+LOAD = '{do = "load", island = "isle-1", scale = 1.1}'
+TRIP = '{do = "trip", nodes = ["isle-1/1"], for = 30}'
 
 
-def attach_workers(own, first=0):
-    """Returns their clock."""
-    shared = clock.SharedClock(descriptor := memory_file("clock", clock.SIZE), True)
-    os.close(descriptor)
-    shared.set(own.timetable.epoch, 3600.0)
-    shared.set_first(first)
-    shared.set_end(MODEL.rounds)
-    own.attach(Running(Mock(), Mock(clock=shared), Mock()))
-    return shared
+@pytest.fixture
+def fleet():
+    def make(hosts=2, model=MODEL):
+        made.append(Fleet(model, hosts))
+        return made[-1].hosts
+
+    made = []
+    yield make
+    for one in made:
+        one.exits.close()
 
 
-@pytest.mark.parametrize(("round", "end"), [(5000.5, 5051), (5020, 5051), (1000, 1050)])
-def test_a_cell_stops_with_the_others_or_as_soon_as_they_do(tmp_path, round, end):
-    own = dispatcher(tmp_path, 1)
-    own.stop("asked")
-    assert own.end(round) == end
+def enter(seat, islands, order):
+    seat.order(str(len(seat.ledger)), lambda _: (islands, msgpack.encode(order)))
+    for each in seat.fleet.seats.values():
+        each.desk._obey()
 
 
-@pytest.mark.parametrize(("slowdown", "end"), [(1, 5051), (None, 1250)])
-def test_all_hosts_of_a_cell_stop_in_one_round_wherever_they_hear_of_it(tmp_path, slowdown, end):
-    ends = [MODEL.rounds]
-    for host, round in (15, 1200), (1, 1202), (3, 1235):
-        own = dispatcher(tmp_path, host, 16, spread=True, slowdown=slowdown)
-        own.book.add_stop(Stop(5051, "asked"))
-        own.end_with_mates(min(ends))
-        ends.append(own.end(round))
-    assert ends[1:] == [end] * 3
+@pytest.mark.parametrize(("round", "end"), [(5000, 5051), (5020, 5051), (1000, 1051), (7000, 7001)])
+def test_a_cell_stops_with_the_others_or_as_soon_as_it_can(fleet, round, end):
+    first, second = fleet()
+    first.run(0, 5000)
+    other = second.run(1, round)
+    assert first.desk.order_stop() == 5051
+    assert (other.clock.end, other.dispatcher.end) == (end, "asked")
 
 
-def test_a_host_that_leaves_meanwhile_ends_no_other(tmp_path):
-    own = dispatcher(tmp_path, 1, spread=True)
-    own.book.add_stop(Stop(5051, "asked"))
-    own.end_with_mates(1201)
-    assert own.end(1200) == 1250
+@pytest.mark.parametrize(("logged", "at"), [(None, 1051), (980, 1180)])
+def test_an_event_goes_by_its_islands_owner_or_else_well_ahead_of_its_log(fleet, logged, at):
+    first, second = fleet()
+    first.run(0, 5000)
+    second.run(1, 1000)
+    if logged:
+        second.log(1, logged)
+        second.answers = False
+    confirmed = first.desk.inject(LOAD)
+    assert (confirmed.event.at, confirmed.silent) == (at, [1] if logged else [])
 
 
-@pytest.mark.parametrize(("spread", "at"), [(True, 1050), (False, 5051)])
-def test_a_silent_host_is_taken_to_be_with_its_cell_or_else_on_time(tmp_path, spread, at):
-    own = dispatcher(tmp_path, 0, 3, spread=spread)
-    event = '{do = "load", island = "isle-1", scale = 1.1}'
-    assert own._issue(event, lambda hosts: dict.fromkeys(hosts - {1}, 1000.0)).event.at == at
-
-
-@pytest.mark.parametrize(("other", "at"), [("isle-1/1", 1050), ("isle-0/0", 4050)])
-def test_a_reinstatement_goes_by_every_cell_of_a_hijack_that_it_ends(tmp_path, other, at):
+@pytest.mark.parametrize(("other", "at"), [("isle-1/1", 1051), ("isle-0/0", 4051)])
+def test_a_reinstatement_goes_by_every_island_of_a_hijack_that_it_ends(fleet, other, at):
     lie = Event(at=50, do="hijack", nodes=["isle-1/0", other], attack="constant", share=0.0)
-    own = dispatcher(tmp_path, 2, 3, replace(MODEL, events=[lie]))
-    order = own._issue('{do = "reinstate", nodes = ["isle-1/0"]}', lambda _: {0: 4000, 1: 1000})
-    assert order.event.at == at
+    first, second, third = fleet(3, replace(MODEL, events=[lie]))
+    cells = {"isle-0": first.run(0, 4000), "isle-1": second.run(1, 1000)}
+    assert third.desk.inject('{do = "reinstate", nodes = ["isle-1/0"]}').event.at == at
+    first.desk._obey()
+    events = cells[other[:6]].events
+    assert (events[0].until, events[2].at, events[2].nodes) == (at, at, [other])
 
 
-@pytest.mark.parametrize(("island", "end"), [("isle-1", 5061), ("isle-0", 1050)])
-def test_a_stop_that_crosses_an_event_lets_that_begin_in_its_own_cell(tmp_path, island, end):
-    own = dispatcher(tmp_path, 1)
-    own.book.add_stop(Stop(5051, "asked"))
-    own.book.add_event(Event(at=5060, do="load", nodes=[f"{island}/0"]), 0)
-    assert own.end(1000) == end
+@pytest.mark.parametrize(("island", "end"), [(1, 5061), (0, 1051)])
+def test_a_stop_lets_each_event_begin_on_its_own_island(fleet, island, end):
+    first, second = fleet()
+    cell = second.run(1, 1000)
+    enter(first, [island], Injected(Event(at=5060, do="load", nodes=[f"isle-{island}/0"])))
+    enter(first, [0, 1], Stop(5051, "asked"))
+    assert cell.clock.end == end
 
 
-@pytest.mark.parametrize("host", [0, 1])
-def test_cells_in_strict_time_at_one_pace_all_wait_for_that_event(tmp_path, host):
-    own = dispatcher(tmp_path, host, slowdown=1)
-    own.book.add_stop(Stop(5051, "asked"))
-    own.book.add_event(Event(at=5051, do="load", nodes=["isle-1/0"]), 0)
-    assert own.end(5000) == 5052
-
-
-@pytest.mark.parametrize("slowdown", [1, None])
 @pytest.mark.parametrize(("rounds_later", "end"), [(0, 5058), (49, 5058), (50, 5051)])
-def test_an_event_that_is_heard_after_the_stop_puts_the_end_off_while_no_worker_has_left(
-    tmp_path, slowdown, rounds_later, end
+def test_an_event_that_crosses_a_stop_puts_the_end_off_while_no_worker_has_left(
+    fleet, rounds_later, end
 ):
-    shared = attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
-    assert own.stop("asked") == 5051
-    shared.set(shared.epoch - 3600 * rounds_later, 3600.0)
-    with own.changing() as book:
-        book.add_event(Event(at=5057, do="load", nodes=["isle-0/0"]), 0)
-    assert shared.end == end
+    first, second = fleet()
+    cell = first.run(0, 5000)
+    first.desk.stop("asked")
+    assert cell.clock.end == 5051
+    cell.go_to(5000 + rounds_later)
+    enter(second, [0], Injected(Event(at=5057, do="load", nodes=["isle-0/0"])))
+    assert cell.clock.end == end
 
 
 @pytest.mark.parametrize(
-    ("sync_rounds", "words"),
-    [(40, "^5051$"), (70, "begins by round 5071"), (80, "will not happen")],
+    ("sync_rounds", "begins", "until"), [(40, 5051, 5081), (70, 5071, 5081), (80, 5081, 5111)]
 )
-def test_an_event_is_confirmed_only_if_it_is_saved_before_its_round(
-    tmp_path, monkeypatch, sync_rounds, words
-):
-    shared = attach_workers(own := dispatcher(tmp_path, 0, 1))
-    later = shared.epoch - 3600 * sync_rounds
-    monkeypatch.setattr(orders, "append", lambda *_: shared.set(later, 3600.0))
-    with own.saving(tmp_path, "run"):
-        try:
-            said = own.inject('{do = "trip", nodes = ["isle-0/1"], for = 30}', *ALONE).event.at
-        except InputError as error:
-            said = error
-    assert re.search(words, str(said))
+def test_an_event_that_is_saved_late_runs_late_and_says_so(fleet, sync_rounds, begins, until):
+    (host,) = fleet(1)
+    cell = host.run(1, 5000)
+    host.before_order = lambda: cell.go_to(5000 + sync_rounds)
+    confirmed = host.desk.inject(TRIP)
+    assert (confirmed.event.at, confirmed.begins) == (5051, begins)
+    assert (f"begins by round {begins}" in confirmed.caveat()) == (begins > 5051)
+    assert cell.events[0].until == until and OrderPosted(begins, 0, 1) in cell.logged
+    assert (Prolonged(begins, 0, 1, until) in cell.logged) == (until > 5081)
 
 
-def test_the_host_that_is_to_obey_an_event_is_asked_whether_it_has_it_in_time(tmp_path):
-    attach_workers(own := dispatcher(tmp_path, 0))
-    own.book.needed = 1
-    inject = partial(own.inject, '{do = "load", island = "isle-1", scale = 1.1}', Peers().rounds)
-    with own.saving(tmp_path, "run"):
-        assert inject(Mock(side_effect=[{1: None}, {}, {1: 5051}])).silent == []
-        assert inject(Mock(return_value={})).silent == [1]
-        with pytest.raises(InputError, match="begins by round 5200 on the slowest host"):
-            inject(Mock(side_effect=[{1: None}, {1: 5200}]))
+@pytest.mark.parametrize(("cleaned", "until"), [(90, 60), (110, 110), (200, 120)])
+def test_a_hijack_that_runs_late_does_not_outlast_a_reinstatement(fleet, cleaned, until):
+    (host,) = fleet(1)
+    node = {"nodes": ["isle-1/0"]}
+    enter(host, [1], Injected(Event(at=40, until=60, do="hijack", attack="random", **node)))
+    enter(host, [1], Injected(Event(at=cleaned, do="reinstate", **node)))
+    assert host.run(1, 100, first=100).events[0].until == until
 
 
-@pytest.mark.parametrize(
-    ("table", "hosts"),
-    [
-        ('do = "cut", nodes = ["i/0"], for = 9', [1, 4]),
-        ('do = "link", nodes = ["i/1"], loss = 0.1', [1, 2]),
-        ('do = "link", links = [["i/2", "i/3"]], loss = 0.1', [2, 3]),
-        ('do = "reinstate", nodes = ["i/0"]', [1, 2, 3, 4]),
-        ('do = "pause", nodes = ["i/2"], for = 9', [2]),
-    ],
-)
-def test_each_host_that_has_a_hand_in_an_event_is_asked(tmp_path, table, hosts):
-    model = scenarios.loads('rounds = 9000\n[[island]]\nname = "i"\ncontrollers = 5')
-    model.islands[0].links = [(str(at), str((at + 1) % 5)) for at in range(5)]
-    attach_workers(own := dispatcher(tmp_path, 0, 5, model, spread=True, slowdown=1))
-    own.book.needed = 1
-    with own.saving(tmp_path, "run"):
-        assert own.inject(f"{{{table}}}", *ALONE).silent == hosts
+def test_an_event_whose_sync_outlasts_the_run_is_not_confirmed(fleet):
+    (host,) = fleet(1)
+    cell = host.run(1, 5000)
+    host.before_order = lambda: cell.dispatcher.detach(MODEL.rounds)
+    with pytest.raises(InputError, match="too late for the last round of isle-1"):
+        host.desk.inject(TRIP)
+    assert cell.logged == cell.posted == []
+    assert (cell.dispatcher.obeyed(1), cell.dispatcher.obeyed(1, has_ended=True)) == (0, 1)
 
 
-def test_one_machine_withdraws_an_event_whose_sync_outlasts_its_rounds(tmp_path, monkeypatch):
-    attach_workers(own := dispatcher(tmp_path, 0, 1))
-    recorder, append = own._running.recorder, orders.append
-    monkeypatch.setattr(orders, "append", lambda *given: (own.detach(), append(*given)))
-    with own.saving(tmp_path, "run"), pytest.raises(InputError, match="will not happen"):
-        own.inject('{do = "trip", nodes = ["isle-0/1"], for = 30}', *ALONE)
-    assert not list(orders.read(tmp_path, "run"))
-    logged = [item for call in recorder.add.call_args_list for item in call.args]
-    assert logged == [own.book.known[0].id]
+def test_an_event_that_the_store_may_have_is_not_confirmed_nor_denied(fleet):
+    def fail():
+        raise TimeoutError("the store does not answer")
+
+    (host,) = fleet(1)
+    host.run(1, 5000)
+    host.before_order = fail
+    with pytest.raises(InputError, match=r"not confirmed.*may still happen, from round 5051"):
+        host.desk.inject(TRIP)
 
 
-def test_news_from_after_the_stop_of_a_cell_that_is_behind_is_void(tmp_path):
-    shared = attach_workers(own := dispatcher(tmp_path, 0, spread=True))
-    own.stop("asked")
-    shared.set_end(250)
-    own.detach()
-    assert own.is_after_the_stop(970, "isle-1")
+@pytest.mark.parametrize(("first", "begins", "until"), [(980, 1180, 1210), (1300, 1300, 1330)])
+def test_the_next_owner_runs_an_event_that_a_dead_one_never_had(fleet, first, begins, until):
+    survivor, dead = fleet()
+    dead.log(1, 980)
+    dead.answers = False
+    assert survivor.desk.inject(TRIP).event.at == 1180
+    enter(survivor, [0, 1], Stop(0, "asked"))
+    survivor.fence(dead)
+    survivor.take(1)
+    cell = survivor.run(1, first, first)
+    assert cell.events[0].until == until and OrderPosted(begins, 0, 1) in cell.logged
+    assert (cell.clock.end, cell.dispatcher.obeyed(1)) == (begins + 1, 2)
 
 
-@pytest.mark.parametrize(("origin", "confirmed"), [(0, 1250), (-1, 0)])
-def test_a_host_that_hears_late_logs_when_the_stop_was_given_and_what_it_said(
-    tmp_path, origin, confirmed
-):
-    attach_workers(own := dispatcher(tmp_path, 1, spread=True))
-    own.hear(Stop(4051, "asked", host=origin, confirmed=1250))
-    own.log_stop(recorder := Mock())
-    recorder.add_stop.assert_called_once_with(4002, confirmed)
+def test_the_next_owner_runs_no_event_again_that_is_over(fleet):
+    survivor, dead = fleet()
+    dead.run(1, 1000)
+    event = survivor.desk.inject(TRIP).event
+    dead.log(1, 2000, orders=1)
+    enter(survivor, [0, 1], Stop(0, "asked"))
+    survivor.fence(dead)
+    survivor.take(1)
+    cell = survivor.run(1, 2000, 2000)
+    assert not cell.dispatcher.has_rounds() and event.until < 2000
+    assert not [one for one in cell.logged if isinstance(one, Prolonged)]
 
 
-@pytest.mark.parametrize(
-    ("starts", "is_void"),
-    [({2: 5200, 3: 5300}, True), ({2: 5200, 3: 5051}, False), ({2: 5200}, False)],
-)
-def test_an_event_is_withdrawn_if_it_was_over_on_each_host_that_was_to_act(
-    tmp_path, starts, is_void
-):
-    model = scenarios.loads('rounds = 9000\n[[island]]\nname = "i"\ncontrollers = 5')
-    model.islands[0].links = [(str(at), str((at + 1) % 5)) for at in range(5)]
-    attach_workers(own := dispatcher(tmp_path, 0, 5, model, spread=True, slowdown=1))
-    own.book.needed = 1
-    with own.saving(tmp_path, "run"), pytest.raises(InputError, match="will not happen") as error:
-        table = '{do = "link", links = [["i/2", "i/3"]], loss = 0.1, for = 9}'
-        own.inject(table, Peers().rounds, lambda *_: starts)
-    logged = [item for call in own._running.recorder.add.call_args_list for item in call.args]
-    assert (own.book.known[0].id in logged) == is_void == ("on others" not in str(error.value))
-    attach_workers(other := dispatcher(tmp_path, 1, 5, model, spread=True, slowdown=1))
-    other.book.needed = 1
-    other.book.take(0, own.book.offer(1))
-    with other.saving(tmp_path / "other", "run"):
-        assert other.inject('{do = "trip", nodes = ["i/0"]}', *ALONE).number == 1 - is_void
+def test_an_event_that_comes_while_a_cell_starts_reaches_its_workers_and_helpers(fleet):
+    first, second = fleet()
+    forwarded = []
+
+    def warm_up(dispatcher):
+        dispatcher.forward = lambda number, _: forwarded.append(number)
+        for at in 350, 360:
+            enter(first, [1], Injected(Event(at=at, do="load", nodes=["isle-1/0"])))
+            assert at > 350 or dispatcher.has_rounds()
+
+    cell = second.run(1, 299, 300, warm_up)
+    assert [order.number for order in cell.posted] == forwarded == [0, 1]
+    assert cell.logged == [OrderPosted(350, 0, 1), OrderPosted(360, 1, 1)]
 
 
-@pytest.mark.parametrize(("round", "end"), [(1170, 1250), (1230, 1250), (900, 950)])
-def test_a_mate_runs_to_the_confirmed_end_unless_it_is_far_behind(tmp_path, round, end):
-    own = dispatcher(tmp_path, 1, spread=True)
-    own.hear(Stop(5051, "asked", host=0, confirmed=1250))
-    assert own.end(round) == end
+def test_a_cell_that_was_released_leaves_an_event_to_the_next_owner(fleet, monkeypatch):
+    monkeypatch.setattr("gridsieve.engine.live.injector._POSTING_S", 0.0)
+    first, second = fleet()
+    cell = second.run(1, 1000)
+    first.before_order = lambda: cell.dispatcher.detach(1002)
+    assert first.desk.inject(TRIP).silent == [1]
+    assert cell.dispatcher.obeyed(1) == 0
 
 
-@pytest.mark.parametrize("before", [True, False], ids=["before its start", "after"])
-@pytest.mark.parametrize(
-    ("first", "confirmed", "end"),
-    [(5020, 4900, 5020), (5020, 5025, 5025), (5020, 5040, 5040), (4990, 4900, 5051)],
-)
-def test_a_host_that_has_not_begun_runs_no_round_after_the_confirmed_end(
-    tmp_path, before, first, confirmed, end
-):
-    own, stop = (
-        dispatcher(tmp_path, 0, spread=True),
-        Stop(5051, "asked", host=1, confirmed=confirmed),
-    )
-    if before:
-        own.hear(stop)
-    shared = attach_workers(own, first)
-    own.hear(stop)
-    assert shared.end == end
+def test_a_stop_names_the_round_in_which_the_next_owner_ends_a_released_cell(fleet):
+    first, second = fleet()
+    second.run(1, 113).dispatcher.detach(114)
+    end = second.desk.order_stop()
+    assert first.run(1, 113, 114).clock.end == end == 164
 
 
-@pytest.mark.parametrize("slowdown", [1, None])
-@pytest.mark.parametrize(("heard", "due"), [(5000, 5051), (7000, 7050)])
-def test_a_stop_is_due_after_every_round_that_was_heard_of(tmp_path, slowdown, heard, due):
-    attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
-    own.heard_round = heard
-    assert (own.stop("asked"), own.book.stop.round) == (5051, due)
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_so_does_one_that_is_given_while_no_host_runs_an_island(fleet, is_fenced):
+    first, second = fleet()
+    second.log(1, 730)
+    second.answers = False
+    if is_fenced:
+        first.fence(second)
+    end = first.desk.order_stop()
+    assert first.run(1, 729, 730).clock.end == end == 780
 
 
-@pytest.mark.parametrize("slowdown", [None, 1])
-def test_nor_before_the_rounds_that_a_suspend_has_hidden(tmp_path, monkeypatch, slowdown):
-    attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
-    slept_s, read = 2000 * own.timetable.period, time.clock_gettime
-    monkeypatch.setattr(
-        time, "clock_gettime", lambda at: read(at) + slept_s * (at == time.CLOCK_BOOTTIME)
-    )
-    assert own.stop("asked") == 5051 and own.book.stop.round >= 7050
-
-
-def test_an_open_ended_run_names_no_last_round(tmp_path):
-    attach_workers(own := dispatcher(tmp_path, 0, 1, replace(MODEL, open_ended=True)))
-    own.detach()
+def test_an_open_ended_run_names_no_last_round(fleet):
+    (host,) = fleet(1, replace(MODEL, open_ended=True))
+    host.run(1, 5000).dispatcher.detach(MODEL.rounds)
     with pytest.raises(InputError, match="the run has ended"):
-        own.inject('{do = "load", island = "isle-1", scale = 1.1}', *ALONE)
+        host.desk.inject(LOAD)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two disks are no majority")
-def test_of_two_events_that_conflict_across_a_partition_one_is_refused(tmp_path):
-    tables = '{do = "hijack", attack = "random", ', '{do = "reinstate", '
-    with pytest.raises(InputError):
-        for host, table in zip((0, 2), tables, strict=True):
-            attach_workers(own := dispatcher(tmp_path, host, 4, slowdown=1))
-            own.book.needed = 1  # in place of the other host on its side
-            with own.saving(tmp_path / str(host), "run"):
-                assert own.inject(table + 'nodes = ["isle-0/1"]}', *ALONE).event.at == 5051
+def test_events_that_are_given_on_two_hosts_at_once_are_checked_against_each_other(fleet):
+    first, second = fleet()
+    first.run(0, 5000)
+
+    def overtake():
+        first.before_order = lambda: None
+        second.desk.inject('{do = "hijack", attack = "random", nodes = ["isle-0/1"]}')
+
+    first.before_order = overtake
+    confirmed = first.desk.inject('{do = "reinstate", nodes = ["isle-0/1"]}')
+    hijack, order = orders.events_of(first.ledger.orders.values())
+    assert (confirmed.number, confirmed.event) == (1, order) and order.at >= hijack.at + 12
+
+
+def test_a_failure_ends_each_cell_at_once_and_is_entered_after_a_stop(fleet):
+    first, second = fleet()
+    first.run(0, 5000)
+    other = second.run(1, 5000)
+    first.desk.order_stop()
+    first.desk.stop("interrupted", "its policy raised", 4990)
+    first.desk._enter_stops()
+    assert other.clock.end == 5001 and second.desk.stopped.failure == "its policy raised"
+
+
+@pytest.mark.parametrize(("first", "until"), [(1190, 1210), (1208, 1238)])
+def test_an_event_that_would_end_before_the_controllers_have_joined_runs_late(fleet, first, until):
+    (host,) = fleet(1)
+    enter(host, [1], Injected(Event(at=1180, until=1210, do="trip", nodes=["isle-1/1"])))
+    host.log(1, 1170, orders=1)
+    heir = host.fleet.join(0)
+    heir.fence(host)
+    heir.take(1)
+    state = IslandState(1, host.fleet.model.islands[1])
+    state.go_on_from(first, 1170)
+    assert heir.run(1, first, first, states=[state]).events[0].until == until

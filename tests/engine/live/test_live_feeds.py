@@ -18,7 +18,7 @@ import gridsieve
 from gridsieve import scenario as scenarios
 from gridsieve.cli import terminal
 from gridsieve.cli.feeds import Feeds
-from gridsieve.engine.live.bulletin import Bulletin
+from gridsieve.engine.live.bulletin import ObservedFaults, PlannedFaults
 from gridsieve.records.observations import Broken, Continued, MissedBeats, SlowSync, Stopped
 from gridsieve.tools.feeds.metrics import Metrics
 
@@ -148,39 +148,31 @@ def test_bad_options_are_refused_before_anything_is_written(shell):
 
 
 def test_a_fault_that_is_observed_piece_by_piece_is_told_once():
-    bulletin = Bulletin(scenarios.loads(scenario(100)), 0, [0])
+    bulletin = ObservedFaults(0, [0, 1])
     beats = [MissedBeats(*span, 1) for span in [(3, 5), (14, 20), (20, 30), (30, 40), (60, 75)]]
     syncs = [SlowSync(*span, "isle-0/1") for span in [(10, 16), (10, 26), (40, 46)]]
-    told = [(one.kind, one.round) for one in bulletin.faults([*beats, *syncs])]
+    told = [(one.kind, one.round) for one in bulletin.among([*beats, *syncs])]
     assert told == [("silence", 14), ("silence", 60), ("slow_sync", 10), ("slow_sync", 40)]
 
 
 @pytest.mark.parametrize(("until", "is_slow"), [(161, False), (170, True)])
 def test_a_sync_that_a_stop_held_up_is_no_slow_one(until, is_slow):
-    bulletin, node = Bulletin(scenarios.loads(scenario(200)), 0, [0]), "isle-0/1"
-    told = [*bulletin.faults([Stopped(100, node)])]
-    told += bulletin.faults([SlowSync(99, until, node), Continued(160, node)])
+    bulletin, node = ObservedFaults(0, [0]), "isle-0/1"
+    told = [*bulletin.among([Stopped(100, node)])]
+    told += bulletin.among([SlowSync(99, until, node), Continued(160, node)])
     assert [one.kind for one in told] == ["stopped", "slow_sync"][: 1 + is_slow]
 
 
-def test_a_host_that_rejoins_tells_of_no_fault_that_it_was_away_for():
-    here, elsewhere = "isle-0/0", "isle-0/1"
-    missed = {"at": 20, "until": 40, "do": "crash", "nodes": [here, elsewhere]}
-    lasting = {"at": 45, "until": 60, "do": "pause", "nodes": [here]}
-    bulletin = Bulletin(scenarios.loads(scenario(100, missed, lasting)), 0, [0], {here})
-    told = [(one.kind, one.node) for one in bulletin.due(70, first=50)]
-    assert told == [("crash", elsewhere), ("pause", here)]
-
-
-def test_two_faults_that_look_alike_are_both_fed_and_a_rejoin_repeats_neither(tmp_path):
+def test_two_faults_that_look_alike_are_both_fed_and_neither_is_repeated(tmp_path):
     fault = {"at": 5, "do": "sensor", "nodes": ["isle-0/1"], "fault": "bias", "size": 0.1}
     both = scenarios.loads(
         scenario(20, fault | {"sensor": "voltage"}, fault | {"sensor": "current"})
     )
     with closing(Feeds(both, tmp_path / "out", 1, False)) as feeds:
         feeds.write_to(tmp_path / "feed")
+        planned = PlannedFaults(both)
         for _ in range(2):
-            feeds.tell(list(Bulletin(both, 0, [0]).due(20)))
+            feeds.tell(list(planned.due(0, range(20), 0)))
     assert len(lines(tmp_path / "feed", "fault")) == 2
 
 

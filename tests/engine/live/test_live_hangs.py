@@ -30,11 +30,12 @@ def policy(path, node, round, code, budget_s=1.0):
 
 
 def await_long_round(run):
+    """A host's log files have only what the store has confirmed: of two hosts, on both disks."""
     run.says("started")
 
     def logged():
         return (
-            seen for one in log.index([run.out]).values() for seen in one.outline().observations
+            seen for one in log.index(run.folders).values() for seen in one.outline().observations
         )
 
     wait_for(lambda: ByKind(logged())[Unfinished])
@@ -44,7 +45,7 @@ def test_a_hang_is_named_if_its_host_fails_while_time_waits_for_it(part, write, 
     write(scenario(100, islands=2))
     hangs = policy(tmp_path / "mine.py", B, 90, "time.sleep(1000)", budget_s=1000)
     first, second = (part(index, 2, *hangs) for index in range(2))
-    await_long_round(first)
+    await_long_round(second)
     second.kill(first)
     part(1, 2, *hangs)
     first.ends(3)
@@ -58,9 +59,8 @@ def test_word_of_a_hang_leaves_its_host_at_once(part, write, tmp_path):
         "from gridsieve.engine.live import supervision\nsupervision.SEGMENT_S = 1000\n"
     )
     hangs = policy(tmp_path / "mine.py", B, 20, "time.sleep(1000)", budget_s=1000)
-    first = part(0, 2, *hangs, "--wait", 1000)
-    part(1, 2, *hangs, "--wait", 1000, env={"PYTHONPATH": str(tmp_path)})
-    await_long_round(first)
+    part(0, 2, *hangs, "--wait", 1000)
+    await_long_round(part(1, 2, *hangs, "--wait", 1000, env={"PYTHONPATH": str(tmp_path)}))
 
 
 def test_or_if_it_is_killed_from_outside(start, write, tmp_path):
@@ -122,7 +122,8 @@ def test_the_verdict_says_that_a_policy_may_have_hung_as_its_node_was_lost(
     code = policy(tmp_path / "mine.py", B, 245, f"{KILLS[lost]}; {rest}")
     first, _ = (part(index, 2, "--wait", 9, *code) for index in range(2))
     if lost == "host":
-        first.ends_contested()
+        first.ends(3)
     done = first.settled() if lost == "host" else first
-    done.ends(0)
+    done.ends(3 if lost == "host" else 0)  # its island has rounds left
+    assert not done.manifest["hangs"]
     assert any("A hang of its policy" in note for note in done.summary["notes"])

@@ -1,11 +1,11 @@
 """Injected events do what the same events in a file would, however late they come."""
 
-import re
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from random import Random
 
 import pytest
-from live_rigs import ENDLESS, hijack, scenario
+from live_rigs import ENDLESS, hijack, part_of, scenario
 
 import gridsieve
 from gridsieve import scenario as scenarios
@@ -13,7 +13,6 @@ from gridsieve.commission import keying
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.orders import Amendment
-from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
 
 pytestmark = pytest.mark.serial
@@ -121,9 +120,9 @@ def test_an_option_that_no_log_can_hold_is_refused(start, write):
 
 def inject_late(run, table):
     """Returns the round in which it was due."""
-    with pytest.raises(InputError, match=r"not confirmed\. It begins by round") as refusal:
-        operator.inject(run.out, table)
-    return int(re.search(r"due in round (\d+)", str(refusal.value))[1])
+    late = operator.inject(run.out, table)
+    assert late.begins > late.event.at and f"begins by round {late.begins}" in late.caveat()
+    return late.event.at
 
 
 def test_late_orders_are_recorded_when_they_were_obeyed(start, write, late):
@@ -163,7 +162,7 @@ def test_a_stop_comes_after_every_confirmed_event(start, write):
 def test_an_order_signs_only_its_own_reinstatement(tmp_path, monkeypatch):
     earlier = [{"at": at, "do": "reinstate", "nodes": [B]} for at in range(100, 200, 10)]
     model = scenarios.loads(scenario(500, *earlier, controllers=6))
-    configs, signed = Configs(Part(model, tmp_path), "run", [], None), []
+    configs, signed = Configs(part_of(model, tmp_path), [], None), []
     monkeypatch.setattr(keying, "sign_order", lambda *words: signed.append(words) or b"order")
     event = scenarios.read_event(f'{{do = "reinstate", nodes = ["{A}"]}}', model, 50)
     order = configs.order(len(earlier), [Amendment(len(earlier), 0, event)])
@@ -182,3 +181,77 @@ def test_an_injected_opening_splits_the_island_and_each_section_settles(start, w
     shares = last.share.to_numpy().reshape(2, 3)
     assert abs(shares - shares[:, :1]).max() < 0.02 < abs(shares[0, 0] - shares[1, 0])
     assert last.voltage.to_numpy().reshape(2, 3).mean(1) == pytest.approx([1, 1], abs=0.005)
+
+
+# An event is entered only once its island has been judged, and before that has ended.
+LAST_MINUTE = """
+from threading import Event
+from gridsieve.engine.live.injector import Injector
+from gridsieve.engine.live.judging import LocalJudge
+judged, entered = Event(), Event()
+def order(*given, order=Injector._order):
+    judged.wait()
+    order(*given)
+    entered.set()
+def outcomes(*given, outcomes=LocalJudge.outcomes):
+    found = outcomes(*given)
+    judged.set()
+    entered.wait()
+    return found
+Injector._order, LocalJudge.outcomes = order, outcomes
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stays in the ledger")
+def test_an_event_whose_sync_outlasts_the_run_is_not_told_and_in_no_verdict(start, write, patched):
+    write(scenario(200))
+    run = start("out", "--feed", "out/feed.jsonl", env=patched(LAST_MINUTE))
+    run.says("started")
+    try:
+        said = operator.inject(run.out, {"do": "trip", "nodes": [A], "for": 2})
+    except InputError as error:
+        said = error
+    assert "too late for the last round" in str(said)
+    run.ends(0, 3)
+    assert "(injected)" not in run.text and "trip" not in (run.out / "feed.jsonl").read_text()
+    assert not run.rows("events")
+    assert gridsieve.open_run(run.out).verdict.inconclusive == run.summary["inconclusive"]
+    if run.summary["inconclusive"]:
+        pytest.fail("the verdict misses an event that was refused")
+
+
+# No cell takes an order while this file exists.
+DEAF = """
+import os
+from gridsieve.engine.live.dispatcher import Dispatcher
+obey = Dispatcher.obey
+Dispatcher.obey = lambda self: os.path.exists({!r}) or obey(self)
+"""
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        {"do": "trip", "for": 15},
+        {"do": "limit", "max_kw": 0.1, "for": 15},
+    ],
+    ids=lambda table: table["do"],
+)
+def test_one_that_comes_when_it_is_over_is_judged_in_the_rounds_in_which_it_ran(
+    start, write, patched, tmp_path, table
+):
+    write(scenario(ENDLESS, controllers=6))
+    deaf = tmp_path / "deaf"
+    run = start("out", env=patched(DEAF.format(str(deaf))))
+    run.logs(100)
+    deaf.touch()
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(operator.inject, run.out, table | {"nodes": [A]})
+        run.wait(150)
+        deaf.unlink()
+        planned = asked.result().event
+    finish(run, run.round() + 100)
+    judged = gridsieve.open_run(run.out)
+    ((began, ended),) = judged.frame("events")[["round", "until"]].to_numpy()
+    assert planned.until <= began == ended - 15
+    assert judged.verdict.status == "held"

@@ -78,10 +78,10 @@ STOPS_AT_THE_END = """
 import os, signal
 from gridsieve.gathering.follower import Follower
 real = Follower.close
-def close(*words):
+def close(*words, **more):
     if "judge" in open("/proc/self/comm").read():
         os.kill(os.getpid(), signal.SIGSTOP)
-    return real(*words)
+    return real(*words, **more)
 Follower.close = close
 """
 
@@ -136,24 +136,16 @@ def test_long_tables_can_stay_with_their_hosts_and_come_later(part, write, tmp_p
 
 def test_without_host_0_another_gives_the_verdict_and_fetches_no_rows(part, write):
     write(scenario(ENDLESS, hijack(20, "isle-0/0"), islands=3))
-    hosts = [part(index, 3) for index in range(3)]
-
-    def logged(at):
-        return [one.outline() for one in log.index([hosts[at].out / f"host-{at}"]).values()]
-
-    wait_for(lambda: any(one.key.host == 0 and one.rounds > 60 for one in logged(1) + logged(2)))
+    hosts = [part(index, 3, "--no-tables", "--wait", 5) for index in range(3)]
     for host in hosts:
         host.says("started")
+    hosts[0].logs(60, 0)
     hosts[0].kill()
     operator.stop(hosts[1].out)
-    for index in (1, 2):
-        wait_for(lambda at=index: any(one.key.host == at and one.end for one in logged(at)))
     for host in hosts[1:]:
-        host.kill(hosts[0])
-    gatherers = [part(at, 3, "--no-tables", "--wait", 30, verb=["gather"]) for at in (1, 2)]
-    for host in gatherers:
-        host.ends(0, 3)
-    run = gatherers[1]
+        host.ends(0)
+    run = hosts[1]
+    assert not log.files(run.out)
     assert "judging the records" not in run.text and run.summary["hosts_lost"] == ["127.0.0.1"]
     assert [liar["node"] for liar in run.summary["liars"]] == ["isle-0/0"]
     assert len(run.summary["islands"]) == len(run.manifest["absent"]) == 3

@@ -8,12 +8,11 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
-from live_rigs import NAMES, scenario
+from live_rigs import part_of, scenario
 
 from gridsieve import scenario as scenarios
 from gridsieve.cli.shell import diagnose
 from gridsieve.engine.live import limits
-from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError
 from gridsieve.records import log
 from gridsieve.runfolder import sizes
@@ -50,6 +49,28 @@ def test_a_users_other_threads_count_toward_the_limit_on_processes(monkeypatch, 
         limits.check(workers=8, descriptors=0, folder=tmp_path, disk_bytes=0)
 
 
+LIMITED = """
+import os, psutil, resource
+os.geteuid = lambda: 1000
+def iterate(fields):
+    for one in psutil.Process().children():
+        one.info = one.as_dict(fields)
+        yield one
+psutil.process_iter = iterate
+def limit(of, real=resource.getrlimit):
+    return (int(os.environ["MOST"]),) * 2 if of == resource.RLIMIT_NPROC else real(of)
+resource.getrlimit, resource.setrlimit = limit, lambda *_: None
+"""
+
+
+@pytest.mark.serial
+def test_the_limit_on_processes_that_is_advised_is_enough(start, write, patched):
+    write(scenario(20))
+    (refused := start("out", env=patched(LIMITED) | {"MOST": "10"})).ends(2)
+    advised = refused.text.partition("ulimit -u ")[2].partition("`")[0]
+    start("out", env=patched(LIMITED) | {"MOST": advised}).ends(0)
+
+
 def test_a_thread_that_cannot_start_names_both_limits():
     words, status = diagnose(RuntimeError("can't start new thread"))
     assert (status, "ulimit -u" in words, "Traceback" in words) == (3, True, False)
@@ -58,23 +79,22 @@ def test_a_thread_that_cannot_start_names_both_limits():
 def test_the_processes_that_stand_ready_for_restarts_are_counted(monkeypatch, tmp_path):
     crash = {"at": 40, "until": 80, "do": "crash", "island": "isle-0", "count": 3}
     monkeypatch.setattr(limits.cgroups, "room", lambda *_: 28)
-    Part(scenarios.loads(scenario(100)), tmp_path).check_limits(None)
+    part_of(scenarios.loads(scenario(100)), tmp_path).check_limits(0)
     with pytest.raises(InputError, match="needs 34 processes"):
-        Part(scenarios.loads(scenario(100, crash)), tmp_path).check_limits(None)
+        part_of(scenarios.loads(scenario(100, crash)), tmp_path).check_limits(0)
 
 
 @pytest.mark.parametrize("head", ["", "open_ended = true\n"])
-def test_a_host_that_rejoins_needs_room_for_the_logs_that_it_lacks(monkeypatch, tmp_path, head):
-    model = scenarios.loads(head + scenario(100_000, islands=2))
-    part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
+def test_a_host_that_takes_over_needs_room_for_the_logs_that_it_lacks(monkeypatch, tmp_path, head):
+    part = part_of(scenarios.loads(head + scenario(100_000, islands=2)), tmp_path)
     monkeypatch.setattr(
         limits.shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=2 << 20)
     )
     with pytest.raises(InputError, match="2,048 KiB is free"):
-        part.check_limits(rejoining_at=99_000)
+        part.check_limits(first=99_000)
     (kept := tmp_path / "log").write_bytes(bytes(8 * 99_000 * sizes.LOG_BYTES))
     monkeypatch.setattr(log, "files", lambda _: [kept])
-    part.check_limits(rejoining_at=99_000)
+    part.check_limits(first=99_000)
 
 
 def test_the_memory_for_bursts_is_counted_where_a_node_has_them_all(monkeypatch, tmp_path):
@@ -82,12 +102,12 @@ def test_the_memory_for_bursts_is_counted_where_a_node_has_them_all(monkeypatch,
     cut = {"at": 10, "do": "cut", "nodes": [f"isle-0/{n}" for n in range(4)], "period": 10}
     mine = cut | {"do": "hijack", "attack": f"{tmp_path}/mine.py:Mine"}
     monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=50 << 20))
-    Part(scenarios.loads(scenario(1000, mine)), tmp_path).check_limits(None)
-    Part(scenarios.loads(scenario(100_000, cut | {"nodes": ["isle-0/0"]})), tmp_path).check_limits(
-        None
-    )
+    part_of(scenarios.loads(scenario(1000, mine)), tmp_path).check_limits(0)
+    part_of(
+        scenarios.loads(scenario(100_000, cut | {"nodes": ["isle-0/0"]})), tmp_path
+    ).check_limits(0)
     with pytest.raises(InputError, match="Most is for events"):
-        Part(scenarios.loads(scenario(100_000, mine)), tmp_path).check_limits(None)
+        part_of(scenarios.loads(scenario(100_000, mine)), tmp_path).check_limits(0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst is an event of its own")
@@ -101,27 +121,26 @@ def test_the_room_for_links_between_hosts_is_counted(monkeypatch, tmp_path):
     """Spread, this run has left 8.5 MB of logs on each host."""
     islands = [{"name": name, "controllers": 16, "degree": 6} for name in "ab"]
     model = scenarios.from_dict({"rounds": 5000, "island": islands})
-    hosts = {"host": 1, "names": NAMES[:2], "addresses": NAMES[:2]}
     monkeypatch.setattr(
         limits.shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=9_000_000)
     )
-    Part(model, tmp_path, **hosts).check_limits(None)
+    part_of(model, tmp_path).check_limits(0)
     with pytest.raises(InputError, match="is free"):
-        Part(model, tmp_path, spread=True, **hosts).check_limits(None)
+        part_of(model, tmp_path, 2).check_limits(0)
 
 
 def test_what_a_host_holds_when_it_rejoins_is_part_of_its_budget(monkeypatch, tmp_path):
     model = scenarios.loads("disk_budget_gb = 0.002\n" + scenario(200_000, islands=2))
-    part = Part(model, tmp_path, host=1, names=NAMES[:2], addresses=NAMES[:2])
+    part = part_of(model, tmp_path)
     disk = SimpleNamespace(total=1 << 40, free=3_000_000)
     monkeypatch.setattr(limits.shutil, "disk_usage", lambda _: disk)
-    part.check_limits(None)
+    part.check_limits(0)
     disk.free -= (kept := tmp_path / "log").write_bytes(bytes(1_100_000))
     monkeypatch.setattr(log, "files", lambda _: [kept])
-    part.check_limits(rejoining_at=13_000)
+    part.check_limits(first=13_000)
     disk.free = 500_000
     with pytest.raises(InputError, match="is free"):
-        part.check_limits(rejoining_at=13_000)
+        part.check_limits(first=13_000)
 
 
 def test_a_core_is_found_though_one_before_it_is_offline(monkeypatch, tmp_path):

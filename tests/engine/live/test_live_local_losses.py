@@ -10,8 +10,8 @@ from gridsieve.engine.live.local_losses import LocalLosses
 from gridsieve.engine.live.processes.spool import Ring, Spool
 from gridsieve.engine.node.receipts import Receipts
 from gridsieve.engine.node.taping import NodeTape
-from gridsieve.gathering.spans import Spans
 from gridsieve.records.opcodes import OLD_SAMPLE
+from gridsieve.system.spans import Spans
 
 FAULT = range(100, 200)
 SOME = random.Random(1).sample(FAULT, 30)

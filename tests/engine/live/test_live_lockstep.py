@@ -1,4 +1,4 @@
-"""A seeded simulation of a cell whose time waits, under stalls, freezes, cuts and restarts.
+"""A seeded simulation of a cell whose time waits, under stalls, freezes, cuts and deaths.
 
 Monitors, clocks and barriers are the real ones. Plants and controllers only keep their turns.
 """
@@ -8,7 +8,6 @@ import os
 import random
 from collections import defaultdict, deque
 from functools import partial
-from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -39,8 +38,13 @@ def monitors_never_lack_a_core(monkeypatch):
     monkeypatch.setattr(kernel, "waited_s", lambda pid: 1.0)
 
 
+@pytest.fixture(autouse=True)
+def each_island_has_a_plant_process(monkeypatch):
+    monkeypatch.setattr("gridsieve.engine.live.layout.PLANT_PROCESS_SIZE", 1)
+
+
 class Host:
-    """One start of it. Each of its ``turns`` is a process's, which does what it can."""
+    """Each of its ``turns`` is a process's, which does what it can."""
 
     def __init__(self, cell, index, first):
         self.cell, self.index, layout = cell, index, cell.layout
@@ -52,7 +56,7 @@ class Host:
         self.clock.set(self.clock.now() - cell.wall * PERIOD, PERIOD)
         self.clock.set_first(first)
         self.clock.set_end(ROUNDS)
-        self.clock.hold_at([first + layout.plants[at].phase for at in numbers], first, cell.wall)
+        self.clock.hold_at([first + layout.plants[at].phase for at in numbers])
         self._monitors_page = status.StatusPages(pages, count - 1, 1)
         self.turns, self.ends, self._barriers = [], defaultdict(list), {}
         for one in layout.controllers_on(index):
@@ -95,10 +99,10 @@ class Host:
 
     def _plant(self, plant, barrier):
         routes = {at: one for at, one in enumerate(self.cell.layout.routes) if one.plant is plant}
-        links = {at: PlantLink(at, b"key", self.clock.first) for at in routes}
+        links = {at: PlantLink(at, b"key") for at in routes}
         hosts = [route.host for route in routes.values()]
         send = self._outlet([(host, self.cell.layout.monitors[host]) for host in hosts])
-        far = FarControllers(self.clock, self._monitors_page, plant.phase, [*links.values()], hosts)
+        far = FarControllers(self._monitors_page, plant.phase, [*links.values()], hosts)
         for round in range(self.clock.first, ROUNDS):
             yield from self._wait(round + plant.phase - clock.PLANT_LEAD)
             yield from barrier.rests(round)
@@ -125,10 +129,10 @@ class Host:
     def _monitor(self):
         layout, index, first = self.cell.layout, self.index, self.clock.first
         routes = {at: one for at, one in enumerate(layout.routes) if one.host == index}
-        peers, worker = layout.peers(index), layout.monitors[index]
-        mates = Mates({host: host for host in peers}, PATIENCE_S / self.cell.patience)
+        peers, worker = [at for at in layout.hosts if at != index], layout.monitors[index]
+        mates = Mates(peers, PATIENCE_S / self.cell.patience)
         for slot, (at, route) in enumerate(routes.items()):
-            workers, link = [one.worker for one in route.controllers], PlantLink(at, b"key", first)
+            workers, link = [one.worker for one in route.controllers], PlantLink(at, b"key")
             end = LinkEnd(link, slot, route.plant.phase, workers, [0] * len(workers))
             self.ends[route.controllers[0].plant].append(end)
         far = [
@@ -144,11 +148,8 @@ class Host:
         port = partial(self.cell.receive, index, worker), partial(self.cell.send, index, addresses)
         monitor = Monitor(*shared, *port, self.observer, ends, Overload([], first))
         monitor.lockstep = Lockstep(*shared, self.observer, mates, phases, far)
-        monitor.heartbeats = Heartbeats(
-            index, "0.0.0.0", first, slots, b"key", self.observer, Mock()
-        )
-        monitor.heartbeats.share_time(peers, mates)
-        monitor.backups, monitor.send_setpoints = peers, self._outlet(addresses)
+        monitor.heartbeats = Heartbeats(index, first, slots, b"key", self.observer, mates)
+        monitor.send_setpoints = self._outlet(addresses)
         return iter(lambda: monitor.tick() >= ROUNDS, True)
 
 
@@ -159,7 +160,7 @@ class Cell:
         self.draw = draw = random.Random(seed)
         count = draw.randint(2, 5)
         sizes = [draw.randint(count, 6), *(draw.randint(2, 4) for _ in range(draw.randrange(3)))]
-        self.layout = Layout(sizes, count, True)
+        self.layout = Layout(dict(enumerate(sizes)), [1] * count)
         self.wall, self.loss, self.delay = -2.0, 0.0, draw.choice([0.0, 0.2, 1.5])
         self.patience = PATIENCE
         self.cuts = set()  # of senders and receivers
@@ -263,10 +264,10 @@ def test_a_way_that_loses_nearly_all_counts_as_cut(cell):
     assert cell.has_ended() and not any(map(cell.skipped, cell.hosts))
 
 
-def test_a_frozen_host_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
+def test_a_frozen_helper_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
     cell.delay = min(cell.delay, 0.2)
     cell.run(20)
-    cell.stalls[cell.hosts[victim := cell.draw.randrange(2)]] = cell.wall + PATIENCE + 50
+    cell.stalls[cell.hosts[victim := 1]] = cell.wall + PATIENCE + 50
     cell.run(3 * ROUNDS)
     gaps = cell.seen(victim)[MonitorGap]
     assert cell.has_ended() and len(rounds_of(gaps)) > 20
@@ -274,16 +275,26 @@ def test_a_frozen_host_skips_the_rounds_that_the_others_ran_and_logs_them(cell):
     assert not any(map(cell.skipped, cell.hosts.keys() - {victim}))
 
 
+def test_a_frozen_owner_runs_those_rounds_late_as_if_it_had_been_cut_off(cell):
+    cell.delay = min(cell.delay, 0.2)
+    cell.run(20)
+    cell.stalls[cell.hosts[0]] = cell.wall + PATIENCE + 50
+    cell.run(4 * ROUNDS)
+    assert cell.has_ended() and cell.early == [] and not any(map(cell.skipped, cell.hosts))
+    for near, far in (0, 1), (1, 0):
+        assert len(rounds_of(one for one in cell.seen(near)[MissedBeats] if one.peer == far)) > 20
+
+
 def test_a_host_that_skips_ahead_of_another_waits_for_that_one():
     cell = next(cell for cell in map(Cell, range(99)) if len(cell.layout.plants) == 3)
     cell.delay = 0.0
     cell.run(20)
-    cell.cuts = {(1, host) for host in cell.hosts}
-    cell.stalls[cell.hosts[0]] = cell.stalls[cell.hosts[2].turns[0]] = cell.wall + PATIENCE + 50
+    cell.cuts = {(0, host) for host in cell.hosts}
+    cell.stalls[cell.hosts[1]] = cell.stalls[cell.hosts[2].turns[0]] = cell.wall + PATIENCE + 50
     cell.run(PATIENCE + 50)
     cell.cuts = set()
     cell.run(4 * ROUNDS)
-    assert cell.has_ended() and cell.skipped(0) and not cell.skipped(2)
+    assert cell.has_ended() and cell.skipped(1) and not cell.skipped(2)
 
 
 @pytest.mark.parametrize("both_ways", [False, True])
@@ -335,18 +346,11 @@ def test_as_a_cut_heals_no_controller_reads_a_message_of_a_later_round(cell, ahe
 
 
 def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead(cell):
-    draw, away = cell.draw, defaultdict(set)
-    hosts = [*cell.hosts]
+    draw, hosts = cell.draw, [*cell.hosts]
     while not cell.has_ended() and cell.wall < 4 * ROUNDS:
-        fault, victim = draw.choice(["cut", "heal", "freeze", "loss", "crash"]), draw.choice(hosts)
-        if victim not in cell.hosts:
-            logged = (max(cell.ran[one], default=0) for one in cell.layout.controllers_on(victim))
-            first = max(*logged, *away[victim], int(cell.position()) + draw.randint(-20, 20)) + 2
-            cell.hosts[victim] = Host(cell, victim, first)
-            away[victim] |= set(range(first))
-            for worker in range(cell.layout.workers[victim]):
-                cell._inboxes[victim, worker].clear()
-        elif fault == "cut":
+        fault = draw.choice(["cut", "heal", "freeze", "loss", "crash"])
+        victim = draw.choice([*cell.hosts])
+        if fault == "cut":
             cell.cuts |= {(a, b) for a in hosts for b in hosts if a != b and draw.random() < 0.4}
         elif fault == "heal":
             cell.cuts, cell.loss = set(), 0.0
@@ -361,15 +365,15 @@ def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead
     cell.run(20 * ROUNDS)
     assert cell.has_ended()
     for host in cell.hosts:
-        assert cell.skipped(host) <= away[host] | rounds_of(cell.seen(host)[MonitorGap], 2)
+        assert cell.skipped(host) <= rounds_of(cell.seen(host)[MonitorGap], 2)
 
 
 def test_the_user_is_told_how_many_hosts_are_behind_and_which_held_them_up_most():
-    watch, laggards = LagWatch(0.01, 0), Laggards(list("abcd"), lambda host: [0, 1, 2], 0.01)
+    watch, laggards = LagWatch(0.01, 0), Laggards(list("abcd"), 0.01)
     for laggard in (None, 2, 1, 2):
         watch.blame(laggard)
     watch.marks(100, 3.0)
-    laggards.add(watch.behind(), 0.0)
+    laggards.add(watch.behind(), [0, 1, 2], 0.0)
     assert laggards.words(0.0) == "2.0 s behind, held back by host 2 (c) (3 hosts are behind)"
 
 

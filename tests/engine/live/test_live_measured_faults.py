@@ -1,6 +1,5 @@
 """The faults that follow from made-up logs: a witness is needed, and excuses only what it saw."""
 
-import struct
 from types import SimpleNamespace
 
 import pytest
@@ -8,9 +7,9 @@ from live_rigs import hijack, scenario
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
-from gridsieve.gathering.history import Incarnation
-from gridsieve.gathering.measured import measure
+from gridsieve.gathering.measured import Witnesses, measure
 from gridsieve.records.agenda import Agenda
+from gridsieve.records.history import Life, Track
 from gridsieve.records.observations import (
     Continued,
     DiskFound,
@@ -22,47 +21,45 @@ from gridsieve.records.observations import (
     MonitorGap,
     OrderPosted,
     OrdersRead,
+    Prolonged,
     Restarting,
-    Resumed,
     Signalled,
     SlowSync,
     Stopped,
     StoreFound,
     Turn,
 )
-from gridsieve.records.orders import EventId, Injected
-from gridsieve.records.segment import Host, Start
+from gridsieve.records.segment import Host
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.runfolder.series import Gaps
 from gridsieve.scenario.model import Event
+from gridsieve.system.spans import Spans
 
 ROUNDS = 1000
 A, B = "isle-0/0", "isle-0/1"  # on host 0, with the plant; and on host 1
 HOSTS = [Host("a", [A, "isle-0/2"], ["isle-0"]), Host("b", [B, "isle-0/3"], [])]
 
 
-def life(host, *seen, first=0, rounds=ROUNDS, end="finished", **more):
-    return Incarnation(host, first, rounds=rounds, end=end, observations=list(seen), **more)
+def life(seat, *seen, first=0, rounds=ROUNDS, end="finished", **more):
+    own = {"first_round": first, "rounds": rounds, "end": end, "observations": list(seen)}
+    return Life(id=(seat, first), seat=seat, host=HOSTS[seat], **own, **more)
 
 
 def derive(*lives, events=(), injected=(), **gaps):
-    """A host that is not named ran from start to end, and saw nothing."""
-    lives += tuple(life(host) for host in {0, 1} - {own.host for own in lives})
+    """A seat that is not named ran from start to end, and saw nothing."""
+    lives += tuple(life(seat) for seat in {0, 1} - {own.seat for own in lives})
+    owners = [own for own in lives if not own.seat]
+    for helper in (own for own in lives if own.seat):
+        helper.heard = Spans(span for own in owners for span in own.may_have_heard(1))
     listed = [Event(**event) for event in events]
-    agenda = Agenda(listed[: len(listed) - len(injected)])
-    agenda.add(Injected(EventId(number, 0, 0), listed[number]) for number in injected)
+    planned = len(listed) - len(injected)
+    agenda = Agenda(listed[:planned], listed[planned:])
     model = replace(scenarios.loads(scenario(ROUNDS)), events=agenda.events)
-    history = SimpleNamespace(
-        end=lambda host: ROUNDS,
-        stops={},
-        start=Start(engine="live", hosts=HOSTS),
-        agenda=agenda,
-        late={},
-        incarnations={(own.host, own.first_round): own for own in lives},
-    )
-    gaps = Gaps(**{"plant": {"isle-0": []}} | gaps)
-    return measure(model, history, gaps, tables.hits(model, {"isle-0": ROUNDS}))
+    history = SimpleNamespace(scenario=model, orders=agenda.orders, cuts=agenda.cuts)
+    gaps, hits = Gaps(**{"plant": {"isle-0": []}} | gaps), tables.hits(model, {"isle-0": ROUNDS})
+    witnesses = Witnesses(Track(ROUNDS, [*lives]))
+    return measure(history, 0, witnesses, gaps, hits, range(len(agenda.events)))
 
 
 def spans(found, kind, node=B):
@@ -269,54 +266,6 @@ def test_an_injected_event_hits_when_its_host_obeyed(obeyed, rounds):
     assert [hit.round for hit in found.hits] == rounds
 
 
-@pytest.mark.parametrize(
-    ("start", "dates", "disks"),
-    [
-        (300, [7, 9], "keep keep"),
-        (300, [8, 9], "keep keep"),
-        (300, [8, 8], "keep old"),
-        (300, [0, 9], "old keep"),
-        (300, [6, 8], "old old"),
-        (0, [7, 9], "old old"),
-    ],
-)
-def test_a_store_is_old_if_it_missed_the_end_of_the_life_before(start, dates, disks):
-    seen = (
-        DiskFound(0, "keep"),
-        Resumed(start, dates),
-    )
-    earlier = life(1, rounds=250), life(1, first=300, rounds=550, written=struct.pack("<2Q", 7, 9))
-    found = derive(*earlier, life(1, *seen, first=600))
-    details = [one.detail for one in found.faults if one.until == 600]
-    assert details == [f"disk={disk}" for disk in disks.split()]
-
-
-@pytest.mark.parametrize(
-    ("written", "dates", "disks"),
-    [
-        ([], [7, 9], "keep keep"),
-        ([], [0, 8], "old old"),
-        ([0, 12], [7, 12], "keep keep"),
-        ([0, 12], [0, 9], "old old"),
-        ([3, 0], [3, 9], "keep keep"),  # a crash event has put an older store in its place
-    ],
-)
-def test_or_what_that_life_found_if_it_wrote_nothing(written, dates, disks):
-    written = struct.pack(f"<{len(written)}Q", *written)
-    idle = life(1, Resumed(0, [7, 9]), first=300, rounds=550, written=written)
-    back = life(1, DiskFound(0, "keep"), Resumed(300, dates), first=600)
-    found = derive(life(1, rounds=250), idle, back)
-    details = [one.detail for one in found.faults if one.until == 600]
-    assert details == [f"disk={disk}" for disk in disks.split()]
-
-
-def test_a_disk_that_last_ran_in_a_start_with_no_log_is_not_known_to_be_kept():
-    seen = DiskFound(0, "keep"), Resumed(400, [8, 9])
-    earlier = life(1, rounds=250, written=struct.pack("<2Q", 7, 9))
-    found = derive(earlier, life(1, *seen, first=600))
-    assert [one.detail for one in found.faults if one.until == 600] == ["disk=old"] * 2
-
-
 @pytest.mark.parametrize(("first_row", "back"), [(610, 610), (604, 604), (700, 610)])
 def test_a_restart_ends_no_later_than_the_nodes_first_row(first_row, back):
     """A crash event that ends between the host's start and the node's turn starts it at once."""
@@ -378,6 +327,23 @@ def test_an_event_that_came_when_it_was_over_is_a_measured_fault(do, links):
     assert rounds_of(found) == []
     assert [(one.round, one.until) for one in found.faults if one.peer is None] == [(500, 620)]
     assert sorted({(one.round, one.until) for one in found.faults if one.peer}) == links
+
+
+@pytest.mark.parametrize("do", ["trip", "cut"])
+def test_an_event_that_runs_late_hits_for_as_long_as_it_was_prolonged(do):
+    event = {"at": 500, "until": 600, "do": do, "nodes": [A]}
+    lives = life(0, obeyed(620, 0), Prolonged(620, 0, 0, 720)), life(1, obeyed(620, 0))
+    found = derive(*lives, events=[event], injected=[0])
+    assert (rounds_of(found), found.faults) == ([(0, 620, 720)], [])
+
+
+@pytest.mark.parametrize("injected", [[], [0]])
+@pytest.mark.parametrize(("keys", "begins"), [({"do": "cut"}, 620), (hijack(0, A), 500)])
+def test_only_an_attack_counts_from_before_it_ran_late(keys, begins, injected):
+    """Its node was down with a helper. That may have run on unlogged, and been heard."""
+    event = keys | {"at": 500, "until": 600, "nodes": [A]}
+    lives = life(0, obeyed(500, 0), Prolonged(620, 0, 0, 720)), life(1, obeyed(500, 0))
+    assert rounds_of(derive(*lives, events=[event], injected=injected)) == [(0, begins, 720)]
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():

@@ -8,7 +8,7 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, during, hijack, scenario, wait_for
+from live_rigs import ENDLESS, during, hijack, scenario, wait_for
 from processes import alive
 
 from gridsieve.records import store
@@ -88,7 +88,6 @@ def test_nothing_outlives_a_killed_launcher(start, write):
     wait_for(lambda: not alive(family), 10)
 
 
-@LONG_OUTAGE
 def test_faults_from_outside_are_measured_and_the_promises_hold(start, write, mishaps):
     write(scenario(560, hijack(45, "isle-0/0"), controllers=6))
     run = start("out", "--slowdown", 1, env=mishaps.env())

@@ -3,6 +3,7 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Listener
+from types import SimpleNamespace
 
 import pytest
 from live_rigs import ENDLESS, scenario, wait_for
@@ -29,9 +30,9 @@ def test_a_suspended_run_holds_up_no_caller_and_obeys_no_order_that_was_given_up
         for order in operator.stop, lambda out: operator.inject(out, TRIP):
             with pytest.raises(InputError, match="will not obey"):
                 order(run.out)
-    assert feed.poll() == []
+    assert feed.poll() is None
     run.signal_all(signal.SIGCONT)
-    assert wait_for(feed.poll)[0].key.number == 0
+    assert wait_for(lambda: (seen := feed.poll()) and seen.glances)[0].host == 0
     feed.close()
     assert operator.inject(run.out, TRIP).number == 0
     operator.stop(run.out)
@@ -66,7 +67,7 @@ def test_a_run_and_a_command_of_0_4_0_each_understand_todays(tmp_path):
             assert msgpack.decode(connection.recv_bytes())["type"] == "_Stop"
             connection.send_bytes(msgpack.encode({"end": 7}))
         assert end.result() == 7
-    run = operator.OperatorServer(None, lambda: 8, None, 0, None, None)
+    run = operator.OperatorServer(SimpleNamespace(order_stop=lambda: 8))
     with run.open(tmp_path), operator._connect(tmp_path) as old_command:
         old_command.send_bytes(msgpack.encode({"type": "_Stop"}))
         assert msgpack.decode(old_command.recv_bytes())["end"] == 8

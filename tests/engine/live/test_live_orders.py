@@ -35,7 +35,7 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
         part(index, count, "--spread", "--open-ended", "--slowdown", 1) for index in range(count)
     ]
     run, feed = commands[0], operator.Feed(commands[0].out)
-    assert feed.poll() == []
+    assert feed.poll() is None
     run.says("started")
     lie = '{do = "hijack", nodes = ["isle-0/1"], attack = "constant", share = 0.0}'
     status, hijack = command("inject", run.out, lie)
@@ -56,18 +56,16 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
     mended = operator.inject(run.out, {"do": "reinstate", "nodes": ["isle-0/1"]}).event.at
     run.reach(mended + 40)
 
-    segments = []
-    fresh = set(range(count))  # each host's rows of half a second ago are here
-    round = run.round()
-    wait_for(
-        lambda: (
-            segments.extend(feed.poll())
-            or fresh <= {s.key.host for s in segments if s.rounds >= round}
-        )
-    )
-    ran = {rows.node for s in segments for rows in s.rows if rows.first_round < 30}
-    ran |= {n for s in segments if s.key.host for r in s.ran if r.first < 30 for n in r.nodes}
-    assert ran == {*range(-1, 6)}
+    glances, round = [], run.round()
+
+    def is_fresh():
+        glances.extend(seen.glances if (seen := feed.poll()) else [])
+        return any(one.rounds >= round for glance in glances for one in glance.progress)
+
+    wait_for(is_fresh)
+    ran = {node for glance in glances for one in glance.ran if one.first < 30 for node in one.nodes}
+    assert ran == {*range(6)}
+    assert min(rows.first_round for rows in feed.poll({0: 0}).rows) == 0
     status, stopped = command("stop", commands[-1].out)
     for each in commands:
         each.ends(0)

@@ -17,7 +17,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from librt.vecs import vec
-from live_rigs import NAMES, scenario
+from live_rigs import part_of, scenario
 
 from gridsieve import scenario as scenarios
 from gridsieve._native import memory, udp
@@ -27,7 +27,6 @@ from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import limits
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, Layout
-from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import drill, spool, wires
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.loops import Terminal
@@ -42,20 +41,18 @@ from gridsieve.records.raw import ROW_SIZE, Notes, RoundLog
 from gridsieve.system import workers
 
 SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
+CAPACITIES = st.lists(st.integers(1, 8), min_size=1, max_size=15)
 
 
-@given(SIZES, st.integers(1, 40), st.booleans())
-def test_every_controller_and_plant_has_one_place(sizes, hosts, spread):
-    layout = Layout(sizes, hosts, spread)
-    assert [len(island) for island in layout.controllers] == sizes
-    plants = [island for host in range(hosts) for island in layout.islands_on(host)]
-    assert sorted(plants) == list(range(len(sizes)))
-    for host in range(hosts):
+@given(SIZES, CAPACITIES)
+def test_every_controller_and_plant_has_one_place(sizes, capacities):
+    layout = Layout({3 * island: size for island, size in enumerate(sizes)}, capacities)
+    assert [len(island) for island in layout.controllers.values()] == sizes
+    assert layout.islands_on(0) == list(layout.controllers)
+    for host in layout.hosts:
         workers = [one.worker for one in (*layout.controllers_on(host), *layout.plants_on(host))]
         assert [*workers, layout.monitors[host]] == list(range(layout.workers[host]))
-        assert host not in layout.backups(host) and {*layout.backups(host)} <= {*layout.peers(host)}
-    assert all(0 in layout.peers(peer) for peer in layout.peers(0))
-    everybody = [one for island in layout.controllers for one in island]
+    everybody = [one for island in layout.controllers.values() for one in island]
     far = [one for one in everybody if one.host != layout.plants[one.plant].host]
     assert sorted(one for route in layout.routes for one in route.controllers) == far
     for plant, host, served in layout.routes:
@@ -66,55 +63,36 @@ def test_every_controller_and_plant_has_one_place(sizes, hosts, spread):
 
 
 @given(SIZES, st.integers(2, 9))
-def test_an_island_stays_with_its_plant_unless_it_is_spread(sizes, hosts):
-    together, spread = Layout(sizes, hosts, False), Layout(sizes, hosts, True)
-    for island in together.controllers:
-        assert {one.host for one in island} == {together.plants[island[0].plant].host}
-    loads = [len(together.controllers_on(host)) for host in range(hosts)]
-    assert max(loads) - min(loads) <= max(sizes)
-    for island in spread.controllers:
+def test_an_island_is_spread_evenly_over_hosts_that_are_alike(sizes, hosts):
+    for island in Layout(dict(enumerate(sizes)), [4] * hosts).controllers.values():
         shares = Counter(one.host for one in island)
         assert len(shares) == min(hosts, len(island))
         assert max(shares.values()) - min(shares.values()) <= 1
 
 
-@pytest.mark.parametrize("hosts", [8, 27, 100])
-def test_what_a_machine_sends_and_to_how_many_does_not_grow_with_the_run(hosts):
-    layout = Layout([16] * 9 * hosts, hosts, True)
-    spans = [{one.host for one in island} for island in layout.controllers]
-    assert min(map(len, spans)) >= 8
-    for host in range(hosts):
-        assert len(set().union(*(span for span in spans if host in span))) <= 9
-        assert len(layout.controllers_on(host)) <= 1.05 * 16 * 9
-        assert sum(host in (route.plant.host, route.host) for route in layout.routes) < 50
-        assert len(layout.peers(host)) <= 8 + 6
-
-
-@pytest.mark.parametrize("islands", [1, 3, 11, 13, 99])
-@pytest.mark.parametrize("hosts", [15, 16, 31, 100])
-def test_fewer_islands_than_hosts_make_no_larger_groups(islands, hosts):
-    layout = Layout([64] * islands, hosts, True)
-    spans = [{one.host for one in island} for island in layout.controllers]
-    assert all(8 <= len(span) <= 15 for span in spans)
-    assert len(set().union(*spans)) == min(hosts, 15 * islands)
-    assert max(len(layout.peers(host)) for host in range(hosts)) <= 14 + 6
+def test_a_host_gets_controllers_by_its_capacity():
+    layout = Layout({0: 30, 1: 30}, [1, 4, 1])
+    assert [len(layout.controllers_on(host)) for host in layout.hosts] == [10, 40, 10]
 
 
 def configs_of_host_1(folder):
     """Its part, and the configs of its controllers and of its other workers."""
     model = scenarios.loads(scenario(10, controllers=6, islands=2))
-    part = Part(model, folder, None, 1, NAMES[:2], NAMES[:2], spread=True)
-    configs = Configs(part, "run", [list(range(count)) for count in part.layout.workers], None)
+    part = part_of(model, folder, 2, host=1)
+    configs = Configs(part, [list(range(count)) for count in part.layout.workers], None)
     with closing(spool.Spool(part.layout.workers[1])) as records:
         made = [config for _, config in configs.make(records)]
-    return part, configs, made[:-2], made[-2:]
+    return part, configs, made[:-1], made[-1:]
 
 
 def test_a_config_holds_no_other_workers_keys(tmp_path):
     part, _, controllers, others = configs_of_host_1(tmp_path)
-    for config in controllers + others:
+    owner = Configs(part_of(part.scenario, tmp_path, 2), [[0] * 20] * 2, None)
+    with closing(spool.Spool(20)) as records:
+        *_, (_, plant), _ = owner.make(records)
+    for config in [*controllers, *others, plant]:
         told = pickle.dumps(config)
-        assert part.secret not in told and part.key("run", "keys") not in told
+        assert part.key("keys") not in told
         for other in controllers:
             assert (other.kit.keys.signing in told) == (other is config)
             assert (other.order_key in told) == (other is config)
@@ -211,8 +189,8 @@ def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
 
 
 def test_a_plant_link_takes_only_what_its_other_end_sealed():
-    def end(key=b"k", incarnation=5):
-        return wires.PlantLink(3, key * 32, incarnation)
+    def end(key=b"k"):
+        return wires.PlantLink(3, key * 32)
 
     link, command = end(), command_bytes(1.01, 7)
     sealed = end().seal(7, command)
@@ -224,7 +202,6 @@ def test_a_plant_link_takes_only_what_its_other_end_sealed():
         assert link.open(altered, len(command)) is None
     assert link.open(sealed, len(command)) == command
     assert link.open(sealed, len(command)) is None  # a copy
-    assert link.open(end(incarnation=0).seal(8, command), len(command)) is None
 
 
 @pytest.mark.parametrize(("given", "setpoint"), [(50, 1), (49, 1.01), (40, 1.01), (39, 1)])

@@ -113,7 +113,8 @@ def test_a_stop_that_was_confirmed_outlasts_a_kill(tmp_path):
 
 KILLED_AT = """
 import os, pathlib, signal
-from gridsieve.engine.live import launcher, recorder, startup
+from gridsieve.engine.live import concluding, judging, recorder, startup
+from gridsieve.runner import live
 def die(*_, **__):
     os.killpg(0, signal.SIGKILL)
 if pathlib.Path("kill").exists():
@@ -122,7 +123,14 @@ if pathlib.Path("kill").exists():
 
 
 @pytest.mark.parametrize(
-    "place", ["startup.Startup._agree", "recorder.Recorder.close", "launcher.gather"]
+    "place",
+    [
+        "startup.Startup.set_clock",
+        "recorder.Recorder.close",
+        "judging.LocalJudge.outcomes",
+        "concluding.conclude",
+        "live.gather",
+    ],
 )
 def test_a_run_that_is_killed_at_either_end_still_gets_its_verdict(tmp_path, place):
     (tmp_path / "scenario.toml").write_text(scenario(260, hijack(20, "isle-0/1")))
@@ -157,15 +165,14 @@ def test_another_command_is_refused_and_changes_nothing(tmp_path, shell):
         refused("another scenario", "--seed", 99)
         refused("another --slowdown", "--slowdown", 2)
         (tmp_path / "mine.py").write_text(POLICY + "    limit = 2\n")
-        refused("another version of mine.py")
+        refused("another version of the plug-in mine.py")
         (tmp_path / "mine.py").write_text(POLICY)
         if not has_ended:
             secret = (tmp_path / "out/records/secret").rename(tmp_path / "secret")
             refused("cannot go on")
             assert secret.rename(tmp_path / "out/records/secret").stat().st_mode & 0o077 == 0
             shell(*line)
-    refused("on one machine", "--engine", "virtual")
-    refused("on one machine", "--hosts", "127.0.0.1,127.0.0.2")
+    refused("for live runs", "--engine", "virtual")
 
 
 FORGETFUL = """
@@ -213,8 +220,6 @@ def lose_the_rounds_of_a_lie(folder):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an event in a gap does not run late")
 def test_an_event_in_the_rounds_that_a_kill_took_is_run_and_is_no_false_alarm(tmp_path):
     run = lose_the_rounds_of_a_lie(tmp_path)
-    if run.process.returncode:
-        raise RuntimeError(run.reasons)
+    assert run.process.returncode == 0, run.reasons

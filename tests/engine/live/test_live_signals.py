@@ -5,13 +5,13 @@ import signal
 from functools import partial
 
 import pytest
-from live_rigs import LONG_OUTAGE, NAMES, hijack, scenario, wait_for
+from live_rigs import NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live import launcher
 from gridsieve.engine.progress import Silent
 from gridsieve.records import log
+from gridsieve.runner import recording
 
 pytestmark = pytest.mark.serial
 
@@ -115,7 +115,6 @@ class Lingers(Attack):
 
 
 @pytest.mark.parametrize("do", ["pause", "crash"])
-@LONG_OUTAGE
 def test_a_late_signal_counts_from_after_the_round_that_its_node_has_skipped_to(
     start, write, tmp_path, do
 ):
@@ -523,7 +522,7 @@ def test_a_node_that_gets_ready_during_a_pause_runs_only_after_it(start, write, 
 def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):
     before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     try:
-        launcher.run(scenarios.loads(scenario(20)), tmp_path, slowdown=1)
+        recording.record(scenarios.loads(scenario(20)), tmp_path, slowdown=1)
     finally:
         signal.signal(signal.SIGCHLD, before)
     assert "Traceback" not in capfd.readouterr().err
@@ -557,7 +556,7 @@ def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):
             waits.append(wait_for(lambda: len(log.index([tmp_path])) > 4, 10))
 
     waits = []
-    launcher.run(scenarios.loads(scenario(150)), tmp_path, slowdown=1, progress=Stalled())
+    recording.record(scenarios.loads(scenario(150)), tmp_path, slowdown=1, progress=Stalled())
     assert waits
 
 

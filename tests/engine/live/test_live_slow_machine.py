@@ -1,14 +1,9 @@
 """Where the simulator's own processes are slow, that costs time and never the verdict."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
 from live_rigs import ENDLESS, hijack, scenario, wait_for
 
-from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
-from gridsieve.errors import InputError
-from gridsieve.records import log
 
 pytestmark = pytest.mark.serial
 
@@ -62,49 +57,6 @@ if b"forkserver" in open("/proc/self/cmdline", "rb").read():
     os.fork = fork
 """
 
-# The sync of an event that has an end lasts for as long as a folder of that name is there.
-HELD_SYNC = """
-import os, time
-from gridsieve.records import orders
-def append(folder, run, copies, append=orders.append, held=[], **more):
-    if copies and not held:
-        held.append(f"{os.path.dirname(__file__)}/{copies[0].injected.event.until}.held")
-        os.mkdir(held[0])
-        while os.path.exists(held[0]):
-            time.sleep(0.01)
-    append(folder, run, copies, **more)
-orders.append = append
-"""
-
-# An event is written at once, but its sync lasts until somebody waits for it.
-LAST_SYNC = """
-import threading
-from gridsieve.records import orders
-awaited = threading.Event()
-def join(self, *more, join=threading.Thread.join, **named):
-    if self.name == "orders":
-        awaited.set()
-    join(self, *more, **named)
-def append(*given, append=orders.append, **named):
-    append(*given, **named)
-    awaited.wait()
-threading.Thread.join, orders.append = join, append
-"""
-
-
-def logged(run, host=None):
-    own = (one for key, one in log.index([run.out]).items() if host in (None, key.host))
-    return max((one.outline().rounds for one in own), default=0)
-
-
-@pytest.fixture
-def patched(tmp_path):
-    def patched(code):
-        (tmp_path / "sitecustomize.py").write_text(code)
-        return {"PYTHONPATH": str(tmp_path)}
-
-    return patched
-
 
 @pytest.mark.parametrize("mishap", [PREEMPTED, PREEMPTED_WHEN_READY], ids=["server", "controller"])
 def test_a_restart_is_dated_before_its_first_row(start, write, patched, mishap):
@@ -141,6 +93,20 @@ def test_a_roll_call_lasts_while_processes_keep_answering(start, write, patched)
     write(scenario(20, controllers=8))
     run = start("out", "--wait", 10, env=patched(SLOW_BIRTH.format("1.3 * birth.worker")))
     run.ends(0)
+
+
+SLOW_TO_LOAD = """
+import time
+if b"forkserver" in open("/proc/self/cmdline", "rb").read():
+    end = time.monotonic() + 5
+    while time.monotonic() < end:
+        pass
+"""
+
+
+def test_and_while_the_fork_server_loads_its_code(start, write, patched):
+    write(scenario(20))
+    start("out", "--wait", 4, env=patched(SLOW_TO_LOAD)).ends(0)
 
 
 def test_it_ends_once_none_has_for_the_wait(start, write, patched):
@@ -180,21 +146,15 @@ def test_all_hosts_wait_for_one_whose_processes_keep_answering(part, write, patc
         host.ends(0)
 
 
-def test_but_not_for_one_that_answers_and_gets_no_further(part, write, patched):
-    write(scenario(20, islands=2))
-    part(1, 2, "--wait", 600, env=patched(SLOW_BIRTH.format(600)))
-    first = part(0, 2, "--wait", 5)
-    first.ends(3)
-    assert "roll call" in first.text
-
-
-def test_hosts_that_wait_for_a_third_do_not_keep_each_other_waiting(part, write, patched):
+def test_one_that_gets_no_further_leaves_its_islands_to_the_others(part, write, patched):
     write(scenario(20, islands=3))
-    part(2, 3, "--wait", 600, env=patched(SLOW_BIRTH.format(600)))
-    part(1, 3, "--wait", 600)
-    first = part(0, 3, "--wait", 9)
-    first.ends(3)
-    assert "roll call" in first.text
+    stuck = part(2, 3, "--wait", 5, env=patched(SLOW_BIRTH.format(600)))
+    first, second = (part(at, 3, "--wait", 600) for at in range(2))
+    stuck.ends(3)
+    assert "roll call" in stuck.text
+    for command in first, second:
+        command.ends(0)
+    assert len(first.rows("plant")) == 3 * 4 * 20
 
 
 def test_an_injected_crash_forks_nothing_ahead_without_room_for_that(start, write, patched):
@@ -204,28 +164,10 @@ def test_an_injected_crash_forks_nothing_ahead_without_room_for_that(start, writ
     event = operator.inject(
         run.out, {"do": "crash", "island": "isle-0", "count": 3, "for": 5}
     ).event
-    wait_for(lambda: logged(run) > event.until)
+    wait_for(lambda: run.logged() > event.until)
     operator.stop(run.out)
     run.ends(0)
     assert len(run.rows("events", do="crash")) == 3
-
-
-def test_an_event_that_will_not_happen_is_neither_told_nor_listed(start, write, patched, tmp_path):
-    write(scenario(ENDLESS))
-    run = start("out", "--feed", "feed.jsonl", env=patched(HELD_SYNC))
-    run.says("started")
-    with ThreadPoolExecutor() as pool:
-        answer = pool.submit(operator.inject, run.out, {"do": "trip", "nodes": [A], "for": 2})
-        (held,) = wait_for(lambda: list(tmp_path.glob("*.held")))
-        wait_for(lambda: logged(run) > int(held.stem))
-        held.rmdir()
-        assert "not confirmed" in str(answer.exception())
-    load = operator.inject(run.out, {"do": "load", "island": "isle-0", "scale": 1.01})
-    operator.stop(run.out)
-    run.ends(0)
-    assert scenarios.read_resolved(run.out / "scenario.toml").events == [load.event]
-    assert load.number == 0
-    assert "trip" not in run.text + (tmp_path / "feed.jsonl").read_text()
 
 
 # A restarted controller's store opens only in round 150. Meanwhile it may be stopped for a moment.
@@ -257,49 +199,3 @@ def test_a_pause_does_not_make_time_wait_for_a_store_to_open(start, write, patch
     run.ends(0)
     assert run.manifest["slow_code"] == []
     assert min(run.rounds_of(A) - set(range(30))) >= 149
-
-
-def test_a_host_whose_first_round_turns_out_to_be_just_past_the_end_ends(part, write, patched):
-    write(scenario(600))
-    first, second = (part(at, 2, "--spread", "--wait", 20) for at in range(2))
-    wait_for(lambda: second.out.exists() and logged(first) > 10)
-    second.kill(first)
-    (plant := first.others()[0]).suspend()
-    late = "from gridsieve.engine.live.past import Past\nPast.first_round = lambda *_: 603"
-    second = part(1, 2, "--spread", "--wait", 20, env=patched(late))
-    second.says("started")
-    plant.resume()
-    second.ends(0)
-    first.ends(0)
-
-
-def test_an_event_whose_sync_outlasts_the_run_is_in_no_verdict(start, write, patched):
-    write(scenario(ENDLESS))
-    run = start("out", env=patched(LAST_SYNC))
-    run.says("started")
-    with pytest.raises(InputError, match="not confirmed"):
-        operator.inject(run.out, {"do": "trip", "nodes": [A], "for": 2})
-    wait_for(lambda: logged(run) > 200)
-    operator.stop(run.out)
-    run.ends(0)
-    assert scenarios.read_resolved(run.out / "scenario.toml").events == []
-    assert "injected event" not in run.text
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may have been obeyed")
-def test_the_feed_lacks_an_event_that_another_host_had_too_late(part, write, patched, tmp_path):
-    write(scenario(ENDLESS, islands=2))
-    first, second = part(0, 2, "--feed", "feed.jsonl"), part(1, 2, env=patched(HELD_SYNC))
-    for host in first, second:
-        host.says("started")
-    with pytest.raises(InputError, match="may still happen"):
-        operator.inject(first.out, {"do": "trip", "nodes": [A, "isle-1/1"], "for": 2})
-    (held,) = wait_for(lambda: list(tmp_path.glob("*.held")))
-    wait_for(lambda: all(logged(first, host) > int(held.stem) for host in range(2)))
-    held.rmdir()
-    operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.01})
-    operator.stop(first.out)
-    first.ends(0, 3)
-    assert not first.rows("events", do="trip")
-    if "trip" in (tmp_path / "feed.jsonl").read_text():
-        pytest.fail("the feed tells of it")

@@ -5,11 +5,11 @@ import signal
 import time
 
 import pytest
-from live_rigs import ENDLESS, LONG_OUTAGE, hijack, scenario
+from live_rigs import ENDLESS, hijack, scenario
 
 from gridsieve.control.trust.records import Record
 from gridsieve.engine.live import operator
-from gridsieve.records import store
+from gridsieve.records import log, store
 
 pytestmark = pytest.mark.serial
 
@@ -54,36 +54,33 @@ def test_a_verdict_never_predates_its_lie(start, write, tmp_path):
 
 SLOW_TO_ANSWER = """
 import asyncio, os
-from gridsieve.engine.cluster import server
-answer = server.Server._answer
-async def slowly(self, hello, request):
-    await asyncio.sleep(1.5 * (hello.host == 0 and os.path.exists("slow")))
-    return await answer(self, hello, request)
-server.Server._answer = slowly
+from gridsieve.engine.cluster.contacts import Contacts
+async def slowly(self, request, vote=Contacts._vote):
+    await asyncio.sleep(1.5 * os.path.exists("slow"))
+    return await vote(self, request)
+Contacts._vote = slowly
 """
 
 
-@LONG_OUTAGE
 def test_a_replacement_waits_for_a_slow_backup_and_resumes_its_plant(part, write, tmp_path):
-    """Host 2 tells the time at once, but only host 1 has the log."""
     step = {"at": 40, "do": "load", "island": "isle-0", "scale": 1.3}
     write("open_ended = true\n" + scenario(ENDLESS, step))
     (tmp_path / "sitecustomize.py").write_text(SLOW_TO_ANSWER)
     slow = {1: {"PYTHONPATH": str(tmp_path)}}
     first, *others = (part(index, 3, *SPREAD, env=slow.get(index)) for index in range(3))
     first.reach(120)
-    killed = first.kill()
+    first.kill()
     shutil.rmtree(first.out)
     (tmp_path / "slow").touch()
     first = part(0, 3, *SPREAD)
     first.says("started")
     (tmp_path / "slow").unlink()
-    first.wait(30)
+    first.logs(first.logged() + 30)
     operator.stop(first.out)
     for command in (first, *others):
         command.ends(0)
     rows = sorted(first.rows("plant", node="isle-0/0"), key=lambda row: row["round"])
-    count = sum(row["round"] <= killed for row in rows)
+    count = first.faults("restart", node="isle-0/0")[0]["until"]
     assert rows[count]["setpoint"] == rows[count - 1]["setpoint"] != 1
 
 
@@ -133,7 +130,6 @@ def test_host_0_that_died_while_judging_is_told_how_to_get_its_verdict(part, wri
     assert first.summary["rounds_run"] == 50
 
 
-@LONG_OUTAGE
 def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, write):
     write("open_ended = true\n" + scenario(ENDLESS))
     *lost, survivor = (part(index, 3, *SPREAD, "--wait", 20) for index in range(3))
@@ -145,13 +141,9 @@ def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, 
     first, second = (part(index, 3, *SPREAD, "--wait", 20) for index in range(2))
     time.sleep(4)
     survivor.signal_all(signal.SIGCONT)
-    for command in (first, second):
-        command.says("started")
-    first.wait(60)
-    operator.stop(first.out)
-    for command in (first, second, survivor):
-        command.ends(0)
-    assert all(first.faults("restart", node=f"isle-0/{host}") for host in (0, 1))
+    for command in (first, second):  # two disks of three are gone, so the run cannot go on
+        command.ends(3)
+        assert "started" not in command.text and not log.index(command.folders)
 
 
 # As a scenario of many thousand events does.
@@ -202,7 +194,6 @@ orders.OrderReader.read = slowly(orders.OrderReader.read)
 """
 
 
-@LONG_OUTAGE
 def test_a_host_rejoins_only_once_it_has_read_the_injected_events(part, write, tmp_path):
     write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     first, second = (part(index, 2, "--slowdown", 1) for index in range(2))
@@ -211,8 +202,9 @@ def test_a_host_rejoins_only_once_it_has_read_the_injected_events(part, write, t
     first.reach(event.at + 20)
     second.kill(first)
     (tmp_path / "sitecustomize.py").write_text(SLOW_ORDERS)
-    part(1, 2, "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)}).says("started")
-    first.wait(100)
+    second = part(1, 2, "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
+    second.says("started")
+    second.logs(second.logged(1) + 100, 1)
     operator.stop(first.out)
     first.ends(0)
     (restart,) = first.faults("restart", node="isle-1/0")
@@ -225,23 +217,23 @@ def test_a_host_rejoins_only_once_it_has_read_the_injected_events(part, write, t
 FROZEN = """
 import os, psutil, time
 from gridsieve.engine.live.supervision import Supervision
-look, steps = Supervision._look, []
-def freezing(self, running):
-    look(self, running)
-    if not os.path.exists("frozen") and running.group.slowest() > 10:
+look, steps = Supervision._observe, []
+def freezing(self):
+    look(self)
+    if not os.path.exists("frozen") and self._group.slowest() > 10:
         open("frozen", "w").close()
         family = psutil.Process().children(recursive=True)
         for one in family:
             one.suspend()
-        self._part.wait_s = 1.0
+        self._patience_s = 1.0
         steps.extend([int, lambda: time.sleep(5), int, lambda: thaw(self, family)])
     elif steps:
         steps.pop(0)()
-def thaw(launcher, family):
-    launcher._part.wait_s = 60.0
+def thaw(supervision, family):
+    supervision._patience_s = 60.0
     for one in family:
         one.resume()
-Supervision._look = freezing
+Supervision._observe = freezing
 """
 
 

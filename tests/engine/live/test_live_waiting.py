@@ -12,6 +12,7 @@ import msgspec
 import pytest
 from live_rigs import ENDLESS, hijack, scenario, wait_for
 
+from gridsieve._native import syscalls
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.lag import LagWatch
 from gridsieve.engine.live.processes import clock, status
@@ -19,9 +20,8 @@ from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.owntime import BUDGET_ROUNDS, Budget
 from gridsieve.engine.live.processes.stopwatch import Sleeper, Stopwatch
-from gridsieve.gathering import paces
 from gridsieve.judge import hosts
-from gridsieve.records import log
+from gridsieve.records import log, paces
 from gridsieve.records.info import Cell, RunInfo
 from gridsieve.records.observations import Behind, ByKind, Overrun, SlowCode
 from gridsieve.system import kernel
@@ -137,6 +137,7 @@ def left_running(monkeypatch, pid, first, last, seconds):
     monkeypatch.setattr(kernel, "family", lambda _: work())
     monkeypatch.setattr(kernel, "cpu_seconds", cpu_s.get)
     monkeypatch.setattr(kernel, "children", lambda *_: cpu_s.keys() - {9})
+    monkeypatch.setattr(kernel, "newest_pid", lambda: max(cpu_s))
     barrier = Barrier(host, pages, Observer(told.append, ""), 0, 0.0, {0: A}, [0])
     for round in range(30):
         slices += seconds * (first <= round <= last)
@@ -376,9 +377,10 @@ def test_what_a_controller_counts_of_a_round_of_30_ms(monkeypatch, cpu_s, waited
     os.close(descriptor)
     monkeypatch.setattr(time, "process_time", lambda: counts["cpu"])
     monkeypatch.setattr(time, "monotonic", lambda: counts["now"])
-    monkeypatch.setattr(kernel, "threads", lambda _: {8, 9})
-    monkeypatch.setattr(kernel, "waited_s", lambda _: counts["wait"])
-    monkeypatch.setattr(kernel, "sleeps", iter([5, 5 + slept]).__next__)
+    monkeypatch.setattr(kernel, "threads", lambda pid: {8, 9, pid})
+    monkeypatch.setattr(kernel, "waited_s", lambda _: counts["wait"] / 2)  # of thread 9
+    monkeypatch.setattr(syscalls, "waited_s", lambda _: counts["wait"] / 2)
+    monkeypatch.setattr(syscalls, "sleeps", iter([5, 5 + slept]).__next__)
     watch = Stopwatch(page)
     watch.sleeper = Sleeper(store_thread=8)
     watch.post_cpu()
@@ -447,8 +449,8 @@ def test_a_sync_counts_in_the_round_in_which_it_ends_while_time_stands_still(
 
 IMPATIENT = """
 from gridsieve.engine.live.supervision import Supervision
-watch = Supervision._watch
-Supervision._watch = lambda self, *run: (setattr(self._part, "wait_s", 2), watch(self, *run))
+tick = Supervision.tick
+Supervision.tick = lambda self: setattr(self, "_patience_s", 2) or tick(self)
 """
 
 

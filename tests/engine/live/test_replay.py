@@ -11,12 +11,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from live_rigs import Command, hijack, scenario
+from live_rigs import Command, hijack, scenario, wait_for
 
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live import launcher
+from gridsieve.records import store
 from gridsieve.runfolder import manifest, sizes, tapes
+from gridsieve.runner import recording
 
 pytestmark = pytest.mark.serial
 
@@ -313,10 +314,53 @@ def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, she
     assert again.rounds_run == run.summary["rounds_run"] and again.status == "inconclusive"
 
 
+# From round 40 on, nothing reaches the log.
+STOPS_LOGGING = """
+from gridsieve.engine.live.outbox import Outbox
+def put(self, cell, piece, put=Outbox.put):
+    if piece.reports[0].rounds < 40:
+        put(self, cell, piece)
+Outbox.put = put
+"""
+
+
+def test_a_resume_replays_with_what_was_stored_in_lost_rounds(start, write, tmp_path):
+    nodes = [f"isle-0/{place}" for place in range(4)]
+    damage = {"at": 200, "until": 210, "do": "crash", "nodes": nodes, "disk": "damaged"}
+    write(scenario(240, hijack(50, nodes[2]), damage))
+    (tmp_path / "sitecustomize.py").write_text(STOPS_LOGGING)
+    killed = start("out", "--resume", env={"PYTHONPATH": str(tmp_path)})
+    wait_for(lambda: store.read(killed.out / "state" / nodes[0]).notices)
+    killed.kill()
+    start("out", "--resume").ends(0, 1, 3)
+    again = replayed(killed.out)
+    ((_, first, until),) = again.lost_rounds
+    assert first < 50 < until < 200 and again.first_difference is None
+
+
+DIES_AT_ITS_END = """
+import os
+from gridsieve.engine.live.cell import Cell
+def finish(self, end):
+    last = self._send(self._recorder.close(self._rounds, "released"), "running")
+    self._until(lambda: self._seat.confirmed > last)
+    os.killpg(0, 9)
+Cell._finish = finish
+"""
+
+
+def test_a_run_whose_last_epoch_has_no_round_replays_with_its_own_keys(start, write, patched):
+    write(scenario(60))
+    start("out", "--resume", env=patched(DIES_AT_ITS_END)).ends(-9)
+    (run := start("out", "--resume")).ends(0)
+    again = replayed(run.out)
+    assert again.identical and again.changed == []
+
+
 def test_a_budget_ends_the_tape_and_the_replay_names_the_rest(monkeypatch, tmp_path):
     monkeypatch.setattr(sizes, "_TAPE_SHARE", 50.5 * 3 * 4 / 1e7)
     text = "disk_budget_gb = 0.01\n" + scenario(220)
-    launcher.run(scenarios.loads(text), tmp_path, slowdown=None)
+    recording.record(scenarios.loads(text), tmp_path, engine="live")
     again = api.replay(tmp_path).verdict
     assert again.replay.lost_rounds == [("isle-0", 50, 220)] and again.status == "inconclusive"
     assert (again.rounds_run, again.replay.first_difference.round) == (50, 50)

@@ -7,6 +7,7 @@ import pytest
 from gridsieve import scenario
 from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz.trial import attempt
+from gridsieve.tools.scratch import scratch_verdict
 
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
@@ -14,6 +15,7 @@ STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "a-far-converter-among-dark-neighbors-shares-late": "it may not outrun those at a limit",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
+    "no-majority-lifts-a-sagging-feeder": "unequal shares could lift two buses that none sees",
     "overdue-readings-part-the-voltage-estimates": "very late nodes hold some off nominal",
     "slow-common-voltages-part-the-reports": "the eased interval trails a large step",
     "the-ramp-limit-leaves-the-mean-off": "a step frees the limit for only 30 rounds",
@@ -43,6 +45,14 @@ def test_a_shrunk_failure_stays_fixed(path, request):
             pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_MISSES[path.stem])
         )
     holds_without_excuse(scenario.load(path), ["healthy_majority"] * (path.stem in OUTNUMBERED))
+
+
+def test_the_rest_of_that_sagging_feeder_has_a_cause(tmp_path):
+    case = scenario.load(Path(__file__).parent / "cases/no-majority-lifts-a-sagging-feeder.toml")
+    verdict = scratch_verdict(case, str(tmp_path))
+    assert [name for name, status in verdict.promises.items() if status == "broken"] == ["safe"]
+    uncaused = {one.node for one in verdict.incidents if one.breaks and not one.cause}
+    assert (uncaused, verdict.false_alarms) == ({"isle/bar-10", "isle/bar-12"}, 0)
 
 
 def test_two_steps_to_nearly_full_load_with_slow_converters():

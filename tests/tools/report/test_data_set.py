@@ -239,7 +239,7 @@ def test_a_sweep_gives_each_runs_data_set(shell):
     assert labels.label.tolist() == ["intercept", "intercept", "sensor", "sensor"]
 
 
-def test_a_sweeps_code_runs_only_if_allowed_and_must_not_have_changed(shell):
+def test_a_sweeps_code_runs_only_if_allowed_and_is_the_sweeps_own_copy(shell):
     code = "from gridsieve.control.baselines import Average\nclass Mine(Average):\n    pass\n"
     (shell.folder / "mine.py").write_text(code)
     words = "--policy", "mine.py:Mine", "--rounds", "210", "--no-figures", "--out", "s"
@@ -247,5 +247,9 @@ def test_a_sweeps_code_runs_only_if_allowed_and_must_not_have_changed(shell):
     assert "--run-code" in shell("export", "s", expect=2).stderr
     shell("export", "s", "--run-code", "--out", "first")
     (shell.folder / "mine.py").write_text(code + "    def steer(self, own, message): return 1.0\n")
+    shell("export", "s", "--run-code", "--out", "second")
+    parts = (shell.folder / out / "readings.parquet" for out in ("first", "second"))
+    assert pd.read_parquet(next(parts)).equals(pd.read_parquet(next(parts)))
+    (shell.folder / "s" / "code.zip").unlink()  # as in a sweep of 0.4.1
     assert "other figures" in shell("export", "s", "--run-code", expect=2).stderr
     assert not (shell.folder / "s" / "export").exists()

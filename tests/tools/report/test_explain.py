@@ -2,6 +2,7 @@ import json
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 from report_rigs import (
     HIJACK,
@@ -21,8 +22,10 @@ from gridsieve.control.trust.records import Record, sign_isolation
 from gridsieve.control.wire.keys import Keyring
 from gridsieve.control.wire.packet import decode_packet, encode_packet
 from gridsieve.errors import InputError
+from gridsieve.ledger import entries
+from gridsieve.ledger.store import LEDGER, Name, Voter
 from gridsieve.records import log, store
-from gridsieve.records.orders import EventId, Injected
+from gridsieve.records.orders import Injected
 from gridsieve.records.rounding import rounded
 from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import manifest
@@ -175,6 +178,18 @@ def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_p
     assert "never isolated" not in found.text
 
 
+@pytest.mark.parametrize(("down_from", "is_intact"), [(55, True), (70, False)])
+def test_a_helper_that_fails_takes_the_records_that_it_had_not_logged(
+    attacked, tmp_path, down_from, is_intact
+):
+    folder = copy(attacked, tmp_path)
+    SPOILERS["store emptied"](folder)
+    SPOILERS["row removed"](folder)
+    restart = {"round": down_from, "until": 300, "node": "isle/b", "kind": "restart"}
+    edit_table(folder / "faults.parquet", lambda _: [restart | {"detail": "disk=keep"}])
+    assert resealed(folder).intact == is_intact
+
+
 def test_the_command_exits_1_on_altered_evidence(attacked, shell):
     folder = copy(attacked, shell.folder)
     assert json.loads(shell("explain", folder, LIAR, "--json").stdout)["intact"]
@@ -312,16 +327,22 @@ def test_a_damaged_scenario_is_no_mistake_of_the_users(attacked, shell):
 
 
 def going_on(run, tmp_path, injected=()):
-    """Its folder before it is gathered, with these events known to its log alone."""
+    """Its folder before it is gathered, with these events known to its ledger alone."""
     folder = copy(run, tmp_path)
     for path in [*folder.glob("*.parquet"), folder / manifest.FILE_NAME]:
         shutil.rmtree(path) if path.is_dir() else path.unlink()
     plan = read_resolved(folder / "scenario.toml")
-    added = [Injected(EventId(number, 0, 0), plan.events[number]) for number in injected]
+    added = [Injected(plan.events[number]) for number in injected]
     del plan.events[len(plan.events) - len(added) :]
     (folder / "scenario.toml").write_text(dumps(plan))
-    segment = Segment(SegmentKey(0, 0, 0), plan.rounds, injected=added)
-    log.Log(folder, 0, 0, sync=False).append(log.encode("a run", segment))
+    segment = Segment(SegmentKey(0, 0, 0), plan.rounds)
+    log.Log(folder, 0, sync=False).append(log.encode("a run", segment))
+    ledger = [entries.Start(id := "0" * 16, {}, [4]), entries.Join(id, Voter("0", id, id), 4)]
+    ledger += [
+        entries.Order(id, str(at), [0], msgspec.msgpack.encode(one)) for at, one in enumerate(added)
+    ]
+    values = (entries.encode(Name(LEDGER, at), entry) for at, entry in enumerate(ledger))
+    (folder / "records/ledger").write_bytes(b"".join(len(one).to_bytes(4) + one for one in values))
     return folder
 
 

@@ -99,7 +99,7 @@ def test_every_figure_is_written(module_shell, whole):
 def test_an_interrupted_sweep_goes_on_to_the_same_table(shell, whole, number):
     with shell.start(*COMPARE, "--out", "o") as process:
         next(line for line in process.stderr if line.startswith("run "))
-        workers = psutil.Process(process.pid).children()
+        workers = [one for one in psutil.Process(process.pid).children() if one.name() != "sh"]
         process.send_signal(signal.SIGSTOP)
         assert "still running" in shell(*COMPARE, "--out", "o", expect=2).stderr
         process.send_signal(number)

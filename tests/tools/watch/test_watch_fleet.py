@@ -1,22 +1,19 @@
 """What the live page makes of a log. A virtual run writes the same segments as a live one."""
 
 import socket
-from contextlib import closing
 
 import msgspec
 import numpy as np
 import pandas as pd
 import pytest
+from page_rigs import of_segment, outlook, reach
 
 import gridsieve
-from gridsieve.engine.live.glances import Glance, Glancer, Ran
-from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.glances import Outlook, Ran
 from gridsieve.judge.verdict import Violation
 from gridsieve.records import log
-from gridsieve.records.info import Cell
-from gridsieve.records.observations import Behind, Broken
-from gridsieve.records.raw import ROW_SIZE, Notes
-from gridsieve.records.segment import Host, Rows, Segment, SegmentKey, Start
+from gridsieve.records.observations import Behind, Broken, Marked
+from gridsieve.records.raw import ROW_SIZE
 from gridsieve.scenario import from_dict, read_event
 from gridsieve.tools.watch.fleet import FleetView
 from gridsieve.tools.watch.island import IslandView
@@ -38,8 +35,8 @@ def test_the_page_shows_what_the_records_show(monkeypatch):
     monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
     run = gridsieve.run(SCENARIO, engine="virtual", workers=1)
     fleet = FleetView(run.scenario)
-    for frame in frames:
-        fleet.take([log.decode(frame)])
+    for frame in frames[:]:
+        fleet.take(of_segment(run.scenario, log.decode(frame)))
     news = fleet.news("i", "")
     (tile,) = news["tiles"]
     assert (tile.tone, tile.dots) == ("broken", ["", "hijacked", "", "down", "", ""])
@@ -58,26 +55,14 @@ def test_the_page_shows_what_the_records_show(monkeypatch):
     assert "side" not in fleet.news("i", news["island"]["key"])["island"]
 
 
-def test_glances_from_another_host_show_the_same_as_its_segments(monkeypatch, tmp_path):
+def test_what_is_sent_to_the_page_shows_the_same_as_the_segments(monkeypatch):
     frames, encode = [], log.encode
     monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
     scenario = gridsieve.run(SCENARIO, engine="virtual", workers=1).scenario
-    near, far, last = FleetView(scenario), FleetView(scenario), SegmentKey(0, -1, 0)
-
-    def look(*shown):
-        sent = msgspec.msgpack.encode(Glancer(scenario).after(held, last, far.lacking(shown)))
-        far.take(glances := msgspec.msgpack.decode(sent, type=list[Glance]))
-        return glances
-
-    with closing(HostLog(tmp_path, 0)) as held:
-        for frame in frames:
-            near.take([log.decode(frame)])
-            held.add([frame])
-            (glance,) = look()
-            assert not (glance.rows or glance.notes or glance.stores)
-            last = glance.key
-        assert far.news("i", "")["island"]["rows"]["voltage"] == []
-        assert look("i") and not look("i")
+    near, far = FleetView(scenario), FleetView(scenario)
+    for frame in frames[:]:
+        near.take(seen := of_segment(scenario, log.decode(frame)))
+        far.take(msgspec.msgpack.decode(msgspec.msgpack.encode(seen), type=Outlook))
     drawn = [msgspec.json.encode(fleet.news("i", "")) for fleet in (near, far)]
     assert drawn[0] == drawn[1]
 
@@ -94,10 +79,10 @@ def fleet_of(monkeypatch, *events, rounds=420, spoil=lambda segment: None, **isl
     frames, encode = [], log.encode
     monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
     scenario = {"rounds": rounds, "island": [SCENARIO["island"][0] | island], "event": list(events)}
-    fleet = FleetView(gridsieve.run(scenario, engine="virtual", workers=1).scenario)
-    for frame in frames:
+    fleet = FleetView(scenario := gridsieve.run(scenario, engine="virtual", workers=1).scenario)
+    for frame in frames[:]:
         spoil(segment := log.decode(frame))
-        fleet.take([segment])
+        fleet.take(of_segment(scenario, segment))
     return fleet
 
 
@@ -199,55 +184,25 @@ def test_each_island_is_shown_in_the_round_of_its_own_cell():
     island = SCENARIO["island"][0] | {"count": 2}
     load = {"at": 900, "do": "load", "island": "*", "count": 1, "scale": 1.1}
     scenario = from_dict({"rounds": 9000, "island": [island], "event": [load]})
-    hosts = [Host(f"h{at}", one.nodes, [one.name]) for at, one in enumerate(scenario.islands)]
-    start = Start(engine="live", hosts=hosts, cells=[Cell([0]), Cell([1])])
     fleet = FleetView(scenario)
 
-    def reach(host, round, *seen):
-        rows = [Rows(host, node, round - 1, b"x" * ROW_SIZE) for node in range(6)]
-        key = SegmentKey(host, 0, round)
-        return Segment(key, round, rows, observations=list(seen), start=start)
+    def run(island, round, *seen):
+        return reach(island, round, *seen, ran=[Ran(island, round - 1, round, [*range(6)])])
 
-    fleet.take([reach(0, 4000), reach(1, 800, Behind(800, 1, 32.0))])
+    fleet.take(outlook(run(0, 4000), run(1, 800, Behind(800, 0, 32.0))))
     news = fleet.news("i-1", "")
     assert (news["slowest"], news["round"], news["island"]["now"]) == (800, 4000, 799)
     assert [one.words for one in news["cells"]] == ["", "32.00 s behind, held back by host 1 (h1)"]
     assert [tile.tone for tile in news["tiles"]] == ["calm", "calm"]
-    fleet.take([reach(1, 1000, Behind(1000, 1, 40.0))])
+    fleet.take(outlook(run(1, 1000, Behind(1000, 0, 40.0)), silent=[0]))
     news = fleet.news("i-1", "")
     assert [item.node[:3] for item in news["items"]] == ["i-1", "i-0"]
-    assert (news["cells"][0].words, news["tiles"][0].words) == ("sends nothing", "6 silent")
-
-
-@pytest.mark.parametrize("fate", ["backed up", "judged", "lost"])
-def test_a_hosts_breaks_and_marks_wait_for_its_backup_or_the_verdict(fate):
-    scenario = from_dict(SCENARIO)
-    hosts = [Host("h0", scenario.islands[0].nodes, ["i"]), Host("h1", [], [])]
-    first, second = (Segment(SegmentKey(0, 0, at), 80 + at, backed_up=60) for at in (0, 1))
-    first.start = Start(engine="live", hosts=hosts, cells=[Cell([0]), Cell([1])])
-    first.observations = [Broken(70, "i/2", "i", "caught", "it never did")]
-    Notes(lambda line: first.notes.append((0, line))).verdict(60, 0, 1, "hijacked", "a lie", 0)
-    fleet = FleetView(scenario)
-
-    def shown():
-        return {item.kind for item in fleet.news("i", "")["items"]} - {"event"}
-
-    fleet.take([first])
-    assert not shown()
-    second.backed_up = 80 if fate == "backed up" else 60
-    second.end = "finished" if fate == "judged" else None
-    fleet.take([second])
-    if fate != "backed up":
-        assert not shown()
-        fleet.settle([("i", "caught", None)] if fate == "judged" else [])
-    fleet.take([Segment(SegmentKey(0, 200, 0), 200, follows=60)])
-    fleet.take([Segment(SegmentKey(0, 200, 1), 210, backed_up=200)])
-    assert shown() == (set() if fate == "lost" else {"incident", "hijacked"})
+    assert (news["cells"][0].words, news["tiles"][0].words) == ("sends nothing", "stands still")
 
 
 def test_a_broken_promise_heads_the_feed_once():
     fleet, found = FleetView(from_dict(SCENARIO)), Broken(70, "i/2", "i", "caught", "it never did")
-    fleet.take([Segment(SegmentKey(0, 0, number), 400, observations=[found]) for number in (0, 1)])
+    fleet.take(outlook(reach(0, 400), breaks=[found, found]))
     first, *later = fleet.news("i", "")["items"]
     assert (first.round, first.node, first.words) == (70, "i/2", "caught is broken: it never did")
     assert later and first not in later
@@ -273,10 +228,11 @@ def test_a_mark_that_is_lifted_raises_no_alarm():
     scenario, feed = gridsieve.build({"island": [{"controllers": 4, "degree": 3}]}), []
     view = IslandView(scenario.islands[0], scenario, feed)
     view.ran(Ran(island=0, nodes=[0, 1, 2, 3], first=0, until=100))
-    view.advance(100, [[50, observer, 1, 0, "faulty", "its own word", 0] for observer in (0, 2, 3)])
+    subject, *others = (scenario.islands[0].nodes[place] for place in (1, 0, 2, 3))
+    view.advance(100, [Marked(50, other, subject, "faulty", "its own word") for other in others])
     view.advance(400, [])  # all are paused
     view.ran(Ran(island=0, nodes=[0, 1, 2, 3], first=410, until=425))
-    view.advance(425, [[411, observer, 1, 0, "trusted", "in order", 0] for observer in (0, 2, 3)])
+    view.advance(425, [Marked(411, other, subject, "trusted", "in order") for other in others])
     assert [(item.round, item.kind) for item in feed] == [(50, "faulty")]
 
 
@@ -304,7 +260,8 @@ def test_the_page_has_the_verdicts_extremes_within_a_round(monkeypatch):
     }
     run = gridsieve.run(scenario, engine="virtual", workers=1)
     fleet = FleetView(run.scenario)
-    fleet.take([log.decode(frame) for frame in frames])
+    for frame in frames[:]:
+        fleet.take(of_segment(run.scenario, log.decode(frame)))
     news = fleet.news("i", "")
     told = {(one.node, one.words) for one in news["items"] if one.kind == "incident"}
     assert told and told == {
@@ -321,7 +278,7 @@ def test_the_page_has_the_verdicts_extremes_within_a_round(monkeypatch):
 def test_a_break_stays_on_its_tile_and_ends_in_the_verdicts_words():
     fleet = FleetView(from_dict(SCENARIO | {"event": []}))
     early = [Broken(70, "i/2", "i", promise, "for 1.51 s (so far)") for promise in ("safe", "hold")]
-    fleet.take([Segment(SegmentKey(0, 0, 0), 90, observations=early)])
+    fleet.take(outlook(reach(0, 90), breaks=early))
     news = fleet.news("i", "")
     assert (news["tiles"][0].tone, news["tiles"][0].words) == ("broken", "broke safe, hold")
     assert news["unsafe"] == 0
@@ -351,3 +308,15 @@ def test_an_isolation_that_is_reloaded_keeps_its_round(monkeypatch):
     clean = {"at": 150, "do": "reinstate", "nodes": ["i/1"]}
     again = fleet_of(monkeypatch, HIJACK | {"until": 150}, clean, HIJACK | {"at": 300})
     assert "hijacked since round 30" in again.island_of("i/1").held_of("i/1")[0]
+
+
+def test_a_takeover_leaves_each_node_only_the_isolations_on_its_disk():
+    view = IslandView((scenario := from_dict(SCENARIO)).islands[0], scenario, [])
+    view.ran(Ran(island=0, nodes=[*range(6)], first=0, until=120))
+    marks = [Marked(50, "i/0", "i/1", "hijacked", "a lie"), Marked(50, "i/0", "i/5", "stale", "")]
+    view.advance(100, marks)
+    assert "i/0 holds it stale since round 50: ." in view.held_of("i/5")
+    view.restarts.append(100)
+    view.advance(120, [])
+    assert view.held_of("i/5") == ["Every neighbor trusts it now."]
+    assert "i/0 holds it hijacked since round 50: a lie." in view.held_of("i/1")

@@ -105,7 +105,7 @@ def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(
             page.locator("#feed .hijacked").click()
             expect(page.locator("dialog pre")).to_contain_text("The proof was redone")
             said = shell("explain", "r", "i-1/2", expect=3).stdout
-            assert "are on other hosts" in said and "by 0 of" not in said
+            assert "The proof was redone" in said and "by 0 of" not in said
         finally:
             process.terminate()  # a kill would leave the other hosts running
             process.wait(60)

@@ -202,11 +202,24 @@ def test_each_sentence_of_the_verdict_has_its_own_line(shell, tabs):
         assert len(page.locator("#lines").inner_text().splitlines()) >= 2
 
 
-def test_another_host_says_that_it_serves_no_page(shell, monkeypatch):
+def test_another_host_serves_the_whole_fleet_and_its_verdict(shell, tabs, monkeypatch):
     monkeypatch.setenv("GRIDSIEVE_SECRET", "a secret for the tests alone")
-    hosts = "--hosts", ",".join(LOOPBACKS), "--port", free_port(), "--host-index", 1, "--wait", 1
-    with shell.start("run", "small.toml", "--out", "r", "--watch", *hosts) as process:
-        assert "Only host 0 serves the page" in process.communicate()[1]
+    hosts = "--hosts", ",".join(LOOPBACKS[:2]), "--port", free_port(), "--host-index"
+    with (
+        watched(shell, "own", *hosts, 1) as (guest, address),
+        shell.start("run", "fleet.toml", "--out", "r", "--open-ended", *hosts, 0) as first,
+    ):
+        try:
+            page = opened(tabs, address)
+            page.get_by_role("button", name="Hijack").click()
+            page.locator("#feed .hijacked").click()
+            expect(page.locator("dialog pre")).to_contain_text("The proof was redone")
+            page.keyboard.press("Escape")
+            page.locator("#stop").click()
+            expect(page.locator("#promises .pill")).to_have_count(7)
+            assert guest.wait(60) == first.wait(60) == 0
+        finally:
+            first.kill()
 
 
 def test_a_trip_for_ever_is_restored_from_the_page(shell, tabs):

@@ -12,6 +12,7 @@ from gridsieve.control.law.secondary import is_limited
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.own import Own
 from gridsieve.control.params import (
+    FLOOD_ROUNDS,
     LASTING_PER_ROUND,
     MARGIN,
     NEVER,
@@ -26,6 +27,7 @@ from gridsieve.control.params import (
 from gridsieve.control.site import Site
 
 _MOST_HASTE: Final = 3.0  # of the lift: the loop then has a damping ratio of 1/2
+_UNSEEN_PART: Final = 0.125  # of an error; at 0.25 an old aim parts the voltage estimates
 
 
 @final
@@ -33,6 +35,8 @@ class GainSchedule:
     def __init__(self, site: Site) -> None:
         self._grid, self._gains, self._accuracy = site.grid, site.make.gains, site.make.accuracy
         self._gauge = Gauge(site.make)
+        # Along a large island shares tilt so gently that neighbors show little of an error.
+        self._unseen_part = _UNSEEN_PART if site.grid.turn_rounds > FLOOD_ROUNDS else 0.0
         self._error = 0.0  # of its share: a running mean
         self._steered_at: i64 = NEVER
         self._sensed_at: i64 = NEVER
@@ -68,7 +72,8 @@ class GainSchedule:
                 low, high, heard = min(low, gap), max(high, gap), True
         if heard:
             unseen = in_step * UNSEEN_SHARE + gains.noise_room(message.sender)
-            _narrow(message, low - unseen, high + unseen)
+            part = self._unseen_part * (message.last_share - message.share)
+            _narrow(message, low - unseen + min(part, 0.0), high + unseen + max(part, 0.0))
 
     def _spare_the_small(self, message: Message) -> None:
         """A large converter takes the voltage along, and the others' filters must keep up."""

@@ -28,7 +28,7 @@ class Profile:
         self._grid = grid
         self._entries = entries
         # For the mean, which would otherwise fetch every entry in every round.
-        self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
+        self.plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
         self._doubtful = vec[bool]([False] * size)  # it has stand-ins, is disputed or elsewhere
         self._converters = float(grid.converters)  # in the section
         # A voltage that does not count in full has the nearest that do as its stand-ins.
@@ -40,10 +40,10 @@ class Profile:
         self._floor = self._ceiling = 1.0  # no voltage counts for more
 
     def post(self, node: i64, voltage: float, my_voltage: float) -> None:
-        self._plain[2 * node], self._plain[2 * node + 1] = voltage, my_voltage
+        self.plain[2 * node], self.plain[2 * node + 1] = voltage, my_voltage
 
     def refresh(self, median_voltage: float, median_offset: float) -> None:
-        grid, plain, doubtful = self._grid, self._plain, self._doubtful
+        grid, plain, doubtful = self._grid, self.plain, self._doubtful
         self._floor = floor = min(median_voltage, 1.0) - (1.0 - grid.low_voltage)
         self._ceiling = ceiling = max(median_voltage, 1.0) + (grid.high_voltage - 1.0)
         if len(self._outward) and self._lines_away[self._outward[-1]] > 1:
@@ -116,7 +116,7 @@ class Profile:
         return between(near, offset, typical) if self._entries[node].is_heard() else near
 
     def offset(self, node: i64, drop: float) -> float:
-        voltage, my_voltage = self._plain[2 * node], self._plain[2 * node + 1]
+        voltage, my_voltage = self.plain[2 * node], self.plain[2 * node + 1]
         return clip(voltage - drop, self._floor, self._ceiling) - my_voltage
 
     def _pass_offsets_to(self, node: i64) -> None:

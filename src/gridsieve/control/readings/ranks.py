@@ -15,6 +15,11 @@ class Ranks:
         self.values = vec[float]([0.0] * capacity)
         self.count: i64 = 0
 
+    def copy(self) -> "Ranks":
+        other = Ranks(0)
+        other.values, other.count = self.values[:], self.count
+        return other
+
     def add(self, value: float) -> None:
         self.count += 1
         self._settle(self.count - 1, value)
@@ -37,11 +42,11 @@ class Ranks:
     def _settle(self, at: i64, value: float) -> None:
         """Move the gap at this place to where the value belongs, and fill it."""
         values, last = self.values, self.count - 1
-        while at > 0 and values[at - 1] > value:
-            values[at] = values[at - 1]
+        while at > 0 and (lower := values[at - 1]) > value:
+            values[at] = lower
             at -= 1
-        while at < last and values[at + 1] < value:
-            values[at] = values[at + 1]
+        while at < last and (higher := values[at + 1]) < value:
+            values[at] = higher
             at += 1
         values[at] = value
 

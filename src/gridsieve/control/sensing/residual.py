@@ -32,6 +32,7 @@ _LONG_WEIGHT: Final = 1.0 / 30.0  # with less, a repair could be flagged too lat
 _CARRIED_STEPS: Final = CREEP_STEPS - 1.0  # across a gap; a sound sensor's noise may add a step
 _DOUBLES: Final = 1e-8  # their rounding is all that a perfect sensor has
 _MEMORY: Final = Struct("<4d")
+_pack_memory: Final = _MEMORY.pack
 
 
 @final
@@ -78,7 +79,7 @@ class Residual:
         usual = self._usual
         if not self._has_usual:
             return bytes(_MEMORY.size)
-        return _MEMORY.pack(usual.least, usual.most, usual.voltage, usual.current)
+        return _pack_memory(usual.least, usual.most, usual.voltage, usual.current)
 
     def recall(self, memory: bytes) -> None:
         if len(memory) == _MEMORY.size:

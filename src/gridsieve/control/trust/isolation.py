@@ -77,7 +77,7 @@ class Isolation:
             self.forgeries += 1
             return False
         me = self._site.index
-        near = record.accuser == me or record.accuser in self._site.neighbors
+        near = record.accuser == me or self._site.grid.are_linked(me, record.accuser)
         if record.is_order or (near and record.whole):  # the neighbors can hand back the rest
             self.commits.append(record, urgent=record.is_order or record.accuser == me)
         if record.accuser == me and record.whole and not record.is_order:
@@ -117,9 +117,9 @@ class Isolation:
             self.commits.retire(record)
 
     def _is_known(self, record: Record) -> bool:
-        links = self._site.grid.links
-        return record.accuser < len(links) and (
-            record.is_order or record.subject in links[record.accuser]
+        grid = self._site.grid
+        return record.accuser < grid.size and (
+            record.is_order or grid.are_linked(record.accuser, record.subject)
         )
 
     def _is_void(self, record: Record) -> bool:

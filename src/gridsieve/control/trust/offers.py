@@ -7,7 +7,7 @@ from typing import Final, final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 from librt.vecs import vec
-from mypy_extensions import i64, u8
+from mypy_extensions import i64, mypyc_attr, u8
 
 from gridsieve.control.trust.records import BARE_BYTES, Record, short_at, write_short
 from gridsieve.control.trust.screen import LONGEST_REASON
@@ -26,6 +26,7 @@ _LAST_TOPIC: Final = (1 << _TOPIC_BITS) - 1
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Offer:
     """A record, and how far it has got over each link."""
 

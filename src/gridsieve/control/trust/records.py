@@ -8,7 +8,7 @@ from hashlib import blake2b
 from typing import Final, final
 
 from librt.strings import BytesWriter, read_u16_le, read_u32_le, write_u16_le
-from mypy_extensions import i64, u8, u16
+from mypy_extensions import i64, mypyc_attr, u8, u16
 
 from gridsieve.control.wire.frame import LARGEST_BODY, Malformed
 from gridsieve.control.wire.keys import PUBLIC_KEY_BYTES, Keyring
@@ -58,6 +58,7 @@ def write_short(out: BytesWriter, number: i64) -> None:
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Record:
     """Parsed from its stored form. Parsing does not check the signature.
 

@@ -16,6 +16,8 @@ _NO_FRACTIONS: Final = 2.0**52  # a sum with this is rounded to a whole number
 # Bound once, so that compiled callers look nothing up.
 _load: Final = siphash.load
 _dump: Final = siphash.dump
+_extend: Final = siphash.extend
+_tail: Final = siphash.tail
 _stamp: Final = siphash.stamp
 _tag: Final = siphash.tag
 _fingerprint: Final = siphash.fingerprint
@@ -51,6 +53,13 @@ class Frame:
 
     def dump(self) -> bytes:
         return _dump(self.buffer)
+
+    def extend(self, data: bytes) -> None:
+        """Add these, after as many zeros as make it end on a whole word."""
+        _extend(self.buffer, data)
+
+    def tail(self, size: i64) -> bytes:
+        return _tail(self.buffer, size)
 
     def seal(self, key: bytes) -> None:
         """Append the tag that shows that whoever wrote this body holds the link's key."""

@@ -29,11 +29,17 @@ _exchange_key: Final = lru_cache(maxsize=256)(crypto_sign_ed25519_pk_to_curve255
 class Keys:
     """What a node is given when it is commissioned: the keys of generation 0."""
 
-    def __init__(self, index: i64, signing: bytes, public: list[bytes], operator: bytes) -> None:
+    def __init__(
+        self, index: i64, signing: bytes, public: list[bytes], operator: bytes, salt: bytes = b""
+    ) -> None:
         self.index = index
         self.signing = signing
         self.public = public  # by index
         self.operator = operator
+        self.salt = salt  # of its links' keys, so that no other copy of the island is heard
+
+    def salted(self, salt: bytes) -> "Keys":
+        return Keys(self.index, self.signing, self.public, self.operator, salt)
 
 
 @final
@@ -49,7 +55,7 @@ class Keyring:
         self._tables = [lent_table(key) for key in keys.public]
         self.generations = vec[i64]([0] * len(keys.public))
         self.rotations: list[tuple[int, int]] = []  # node and generation; the engine takes them
-        self._neighbors = neighbors
+        self._neighbors, self._salt = neighbors, keys.salt
         self.links = [self._link_key(neighbor) for neighbor in neighbors]  # by slot
 
     def is_signed_by(self, node: i64, signed: Frame) -> bool:
@@ -79,7 +85,7 @@ class Keyring:
         shared = _shared(self.signing, self.public[neighbor])
         ends = sorted([int(self.index), neighbor])
         context = b"".join([_LINK_END.pack(end, self.generations[end]) for end in ends])
-        return blake2b(context, key=shared, digest_size=MAC_KEY_BYTES).digest()
+        return blake2b(context + self._salt, key=shared, digest_size=MAC_KEY_BYTES).digest()
 
 
 def _exchange(signing: bytes, public: bytes) -> bytes:

@@ -7,9 +7,8 @@ module and ``reading`` know the offsets.
 
 from typing import Final, final
 
-from librt.strings import read_f64_le
 from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.message import (
     AGE,
@@ -45,7 +44,6 @@ _QUOTE_WORDS: Final = 3
 _UNFRAGMENTED_WORDS: Final = 175  # a frame of 1,400 bytes, without its tag
 _FEWEST_READINGS: Final = 2  # a pair for one turn travels together
 _FEWEST_RECORD_BYTES: Final = 600
-_PADDINGS: Final = [bytes(size) for size in range(WORD_BYTES)]
 
 # The bits of the message's state, after its two flags.
 _AT_FLOOR: Final = 4
@@ -59,7 +57,6 @@ _OUT_OF_BOUNDS: Final = "a value is not a number, or out of all bounds"
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Packet:
     def __init__(self, message: Message) -> None:
         self.message = message
@@ -159,12 +156,9 @@ def write_packet(packet: Packet, frame: Frame) -> None:
         for word in reading.words:
             words[at] = word
             at += 1
-    if records:
-        padded = _PADDINGS[-records & WORD_BYTES - 1] + packet.records
-        for i in range(_in_words(records)):
-            words[at] = read_f64_le(padded, WORD_BYTES * i)
-            at += 1
     words[0] = float(WORD_BYTES * (at - 1))
+    if records:
+        frame.extend(packet.records)
 
 
 def read_packet(frame: Frame, grid: Grid, packet: Packet) -> str | None:
@@ -202,7 +196,7 @@ def read_packet(frame: Frame, grid: Grid, packet: Packet) -> str | None:
     for row in range(readings):
         if not is_reading(words, packet.row_at(row), grid):
             return "a word of a reading is out of range"
-    packet.records = frame.dump()[size - records :] if records else b""
+    packet.records = frame.tail(records) if records else b""
     return None
 
 

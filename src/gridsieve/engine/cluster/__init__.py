@@ -1,5 +1,7 @@
-"""A live run on many machines. Every host runs ``engine.live`` and the same ``peer``.
+"""A host's way into a live run, on one machine too. ``seat`` is all that a launcher needs.
 
-Each keeps its own log, and copies it to one other. Host 0 chairs the start and collects the logs
-at the end. In between no host depends on it, and nothing is elected.
+hosts, parts, ssh       the machines, their folders, and how host 0 starts the others
+loop, contacts, stores  the event loop, the connections and the run's store
+terms, joining          what hosts must have in common, and how they find or begin their run
+parting, collecting     who makes the run folder, and ``gather`` from other machines
 """

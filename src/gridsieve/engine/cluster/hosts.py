@@ -19,8 +19,12 @@ from gridsieve.runfolder import names
 from gridsieve.system.folders import DRAFT
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
+SECRET_ADVICE = f"Give all hosts the same --secret-file, or the same {SECRET_VARIABLE}"
 SHORTEST_SECRET = 16
 MOST_HOSTS = 1024
+# What --wait stands for, unless it is given:
+START_S = 60.0  # for a host, a store or a plant to start
+SILENCE_S = 30.0  # until a silent host's islands are taken over, so that they run within a minute
 
 _NAME = re.compile(r"(\w[\w.-]*@)?\w[\w.-]*", re.ASCII)
 _RANGE = re.compile(r"(\d{1,9})(?:-(\d{1,9}))?", re.ASCII)
@@ -32,9 +36,9 @@ _GUEST_FOLDER = re.compile(r"(earlier-\w+-)?host-[1-9]\d*")
 
 @dataclass(frozen=True)
 class Hosts:
-    """Which machines share a run, and which of them this one is."""
+    """Which machines share a run, and which of them this one is. By default it is alone."""
 
-    names: list[str]
+    names: list[str] = field(default_factory=lambda: ["127.0.0.1"])
     index: int | None = None  # None: be host 0, and start the others through ssh
     spread: bool = False
     bind: str | None = None
@@ -43,7 +47,8 @@ class Hosts:
     ssh: str | None = None  # None: ``ssh``, and none for an address of this machine
     remote_python: str | None = None
     data: Path | None = None  # stands for --out on the hosts other than 0
-    wait_s: float = 60.0
+    wait_s: float | None = None
+    store: str | None = None  # a folder, or a bucket's URL
     aliases: dict[str, str] = field(default_factory=dict)  # what ssh_config makes of a name
 
     def __post_init__(self) -> None:
@@ -56,7 +61,8 @@ class Hosts:
             raise InputError(f"--host-index: {self.index} is not in 0 to {len(self.names) - 1}")
         if not 1 <= self.port <= 65535:
             raise InputError(f"--port: {self.port} is not in 1 to 65535")
-        check_wait(self.wait_s)
+        if self.wait_s is not None:
+            check_wait(self.wait_s)
         try:
             shlex.split(self.ssh or "")
         except ValueError as error:
@@ -69,6 +75,10 @@ class Hosts:
     @property
     def others(self) -> list[int]:
         return [host for host in range(len(self.names)) if host != self.here]
+
+    @property
+    def is_alone(self) -> bool:
+        return len(self.names) == 1
 
     @property
     def is_guest(self) -> bool:
@@ -95,21 +105,24 @@ class Hosts:
         )
 
     def address_of(self, index: int) -> str:
-        name = self.names[index].rpartition("@")[2]
+        return self.look_up(self.names[index])
+
+    def look_up(self, listed: str) -> str:
+        name = listed.rpartition("@")[2]
         try:
             return _resolve("--hosts", self.aliases.get(name, name))
         except InputError:
             if name in self.aliases:
                 raise
         self.aliases[name] = self._ask_ssh(name)
-        return self.address_of(index)
+        return self.look_up(name)
 
-    def current_address_of(self, index: int) -> str:
+    def current_address_of(self, listed: str) -> str:
         """An alias may lead to a replacement by now."""
-        name = self.names[index].rpartition("@")[2]
+        name = listed.rpartition("@")[2]
         if name in self.aliases and (target := self._ask_ssh(name)) != name:
             self.aliases[name] = target
-        return self.address_of(index)
+        return self.look_up(name)
 
     def _ask_ssh(self, name: str) -> str:
         """The ``HostName`` that ssh would connect to. ``-G`` only reads its configuration."""
@@ -213,3 +226,8 @@ def _home_secret() -> Path:
             with suppress(FileExistsError):  # another host was quicker, and its secret stands
                 os.link(draft.name, path)
     return path
+
+
+def kind_of_store(hosts: Hosts) -> str:
+    """A run stays in its kind. A folder's copy of the ledger must never pass for the ledger."""
+    return "shared" if hosts.store is not None else "folder" if hosts.is_alone else "disks"

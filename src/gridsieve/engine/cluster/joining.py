@@ -1,174 +1,206 @@
-"""A host's first question to the others: is there a run to rejoin, or is a new one being called?
+"""How a host finds its run, or begins it. Host 0 begins one, once all the others have called it."""
 
-This is a state machine without sockets, clock or threads. Its caller keeps putting a question to
-each host that is ``asked``, and says what came of it. Times are on this host's monotonic clock.
-"""
-
-import math
-from collections.abc import Callable, Iterable
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
 
-from gridsieve.engine.cluster.client import Refusal, words
-from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.messages import Status, Welcome
-from gridsieve.engine.cluster.rollcall import RollCall
-from gridsieve.engine.cluster.saved import Out, Saved
-from gridsieve.engine.live.part import Terms
+from msgspec import json, msgpack
+
+from gridsieve.engine.cluster import parts, terms
+from gridsieve.engine.cluster.contacts import Contacts, words
+from gridsieve.engine.cluster.hosts import SECRET_ADVICE, Hosts
+from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.ledger.entries import Start
+from gridsieve.ledger.member import Member, read
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store
+from gridsieve.ledger.transport import Call
+from gridsieve.records.log import run_id
+from gridsieve.system.channel import WrongSecret
 
-ASKING_S = 1.0  # for answers that a host can do without
-
-
-class NewRunCalled(InputError):
-    """The run that this host has left is over, and host 0 is calling the roll of another."""
-
-
-class Found(NamedTuple):
-    nonce: str
-    origin: Out  # host 0's folder
-    terms: Terms | None = None  # if the run has started
-    epoch: float = 0.0  # then, of the shared clock; minus infinity if the run is over
-
-
-class Outset(NamedTuple):
-    """What a host knows before it asks."""
-
-    hosts: Hosts
-    peers: list[int]
-    out: Out
-    folder: Path  # of its part
-    run: str  # of the records in its folders; empty if there are none
-    saved: Saved | None
-    judged: bool  # it is then refused, unless another host is still in that run
-    boot: str
-    period: float  # of a round
-    has_left: Callable[[Terms, Out], bool]  # that run of that folder, and still has its part
+ROLL = "roll"
+_RETRY_S = 0.1
+_HELD_S = 1.0  # host 0 holds its answer to a call for so long, unless the run begins
+_WITHOUT_A_MAJORITY = (
+    ". They have a run without a verdict. After a reboot it needs each of them, on an empty disk "
+    "if need be. If you mean a new run, name a new --out"
+)
+_SHOWN = 8  # missing hosts
 
 
+@dataclass
 class Joining:
-    """``roll_call`` is host 0's, if its folder holds nothing of a run."""
+    hosts: Hosts
+    contacts: Contacts
+    store: Store
+    place: str  # where the run is kept, for messages
+    own: Terms
+    secret: bytes
+    out: Path
+    resumes: bool
+    wait_s: float
+    remembered: Path | None  # a folder that has records of the run, so that this must have begun
+    is_calling_roll: bool = False
+    _came: set[int] = field(default_factory=set)
+    _turned_away: dict[int, str] = field(default_factory=dict)
+    _is_in_it: bool = False  # it has begun the run, or joined it
+    _is_called: bool = False  # host 0 has answered, and will name any host that is missing
+    _all_came: asyncio.Event = field(default_factory=asyncio.Event)
+    _has_begun: asyncio.Event = field(default_factory=asyncio.Event)
 
-    def __init__(
-        self, outset: Outset, roll_call: RollCall | None, turned_away: Iterable[str], now: float
+    async def join(
+        self, member: Member, start: Callable[[Terms], Start], admit: Callable[[], Awaitable[None]]
     ) -> None:
-        self.asked = sorted({0, *outset.peers} - {outset.hosts.here})
-        self.welcomes: dict[int, tuple[Welcome, float]] = {}  # by host, with when each was given
-        self._own = outset
-        self._roll_call = roll_call
-        self._turned_away = turned_away
-        self._began = now
-        self._troubles: dict[int, OSError] = {}
-        self._waited = False
+        """``admit`` may refuse this host, before the run has heard of it."""
+        self.contacts.handlers[ROLL] = self._take_call
+        await self._insist(lambda: self._find(member, start))
+        self._has_begun.set()
+        self.is_calling_roll = False
+        self._require_terms(member)
+        await admit()
+        await self._insist(member.enroll)
+        self._is_in_it = True
 
-    def question(self, host: int) -> Status:
-        return Status(terms=True, waits=host in self.welcomes)
+    async def _insist(self, step: Callable[[], Awaitable[None]]) -> None:
+        now = asyncio.get_running_loop().time
+        began = now()
+        while True:
+            try:
+                return await step()
+            except OSError as error:
+                if now() - began > self.wait_s * (3 if self._is_called else 1):
+                    raise self._failure(error) from None
+            await asyncio.sleep(_RETRY_S)
 
-    def welcomed(self, host: int, welcome: Welcome, moment: float) -> None:
-        self.welcomes[host] = welcome, moment
-        self._troubles.pop(host, None)
+    def _failure(self, error: OSError) -> Exception:
+        for host, trouble in self.contacts.votes.troubles.items():
+            if isinstance(trouble, WrongSecret) and not self._came:
+                return InputError(f"{self.contacts.label(int(host))}: {trouble}. {SECRET_ADVICE}")
+        if isinstance(error, _Absent):
+            return SimulatorError(f"roll call: {error}")
+        text = f"{self.place} cannot be used: {self.contacts.explain(error)}"
+        if self._has_begun.is_set() and isinstance(error, NoMajority):
+            text += _WITHOUT_A_MAJORITY
+        return SimulatorError(text)
 
-    def failed(self, host: int, error: OSError) -> None:
-        self._troubles[host] = error
-
-    def decide(self, now: float) -> Found | None:
-        """Rejoin a run that has started, else join a new one. None: that is not known yet."""
-        spent_s, wait_s = now - self._began, self._own.hosts.wait_s
-        if self._own.saved is not None and not self._all_tried() and spent_s < ASKING_S:
-            return None
-        self._waited = spent_s > wait_s
-        found = self._choose()
-        if found is None and spent_s > (3 * wait_s if self.is_called() else wait_s):
-            raise SimulatorError(self._no_answer())
-        return found
-
-    def is_called(self) -> bool:
-        """Whether host 0 has answered from a roll call. It then names any host that is missing."""
-        return not self._own.run and self._hears_a_call()
-
-    def _hears_a_call(self) -> bool:
-        return 0 in self.welcomes and self.welcomes[0][0].calling
-
-    def _all_tried(self) -> bool:
-        return len(self.welcomes | self._troubles) == len(self.asked)
-
-    def _choose(self) -> Found | None:
-        own, all_tried, roll_call = self._own, self._all_tried(), self._roll_call
-        remembered = self._remembered()
-        if remembered and remembered[0].epoch == -math.inf:
-            return remembered[0]
-        if runs := remembered + self._told():  # hosts end each at their own time
-            going = [run for run in runs if run.epoch != -math.inf]
-            return min(going, key=lambda run: run.epoch, default=runs[0] if all_tried else None)
-        if own.judged and all_tried and (self._waited or not self._any_out_of_reach()):
+    async def _find(self, member: Member, start: Callable[[Terms], Start]) -> None:
+        await self._read_all(member.ledger)
+        if member.ledger.entries:
+            return
+        if self.remembered is not None:
             raise InputError(
-                f"{own.out.given}: this folder is not empty, and results are never overwritten. "
-                "Name a new one. Or, to rejoin its run, try again once another of its hosts answers"
+                f"{self.remembered} has records of a run that is not in {self.place}. To go on "
+                "with it, give the --hosts and --store that it had. `gridsieve gather` judges it "
+                "as far as it went. Or name a new folder"
             )
-        if all_tried and own.saved is not None and own.saved.left and self._hears_a_call():
-            raise NewRunCalled
-        for host, trouble in self._troubles.items():
-            if isinstance(trouble, Refusal) and (host == 0 or (trouble.started and all_tried)):
-                raise trouble.error()
-        if roll_call is not None:
-            if roll_call.failure is not None:
-                raise SimulatorError(roll_call.failure)
-            return Found(roll_call.nonce, roll_call.origin) if roll_call.all_came else None
-        if self.is_called() and (chair := self.welcomes[0][0]).nonce:
-            return Found(chair.nonce, chair.origin)
-        return None
+        if self.hosts.is_guest:
+            await self._call_host_0()
+            await read(self.store, member.ledger)
+            if not member.ledger.entries:
+                raise _Absent(f"{self.hosts.label(0)} has begun no run in {self.place}")
+            return
+        self.is_calling_roll = True
+        if not self._came.issuperset(self.hosts.others):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._all_came.wait(), _HELD_S / 4)
+            if missing := sorted({*self.hosts.others} - self._came):
+                raise _Absent(self._complaint(missing))
+        more = {
+            terms.SECRET: terms.check_value(self.secret, member.id),
+            terms.ORIGIN: json.encode(Out.of(self.out)).decode(),
+            terms.HOSTS: ",".join(self.hosts.names),
+        }
+        self._is_in_it = True
+        await member.begin(start(self.own | more))
 
-    def _remembered(self) -> list[Found]:
-        """The run on this host's own disk, if that is enough to rejoin it."""
-        own, saved = self._own, self._own.saved
-        if saved is None or own.judged or (saved.left and self._may_be_over()):
-            return []
-        epoch = -math.inf if saved.ended else saved.epoch
-        is_valid = saved.ended or saved.boot == own.boot
-        return [Found(saved.terms.nonce, saved.origin, saved.terms, epoch)] * is_valid
+    async def _read_all(self, ledger: Ledger) -> None:
+        """If an entry has been deleted, another in its place would begin a second history."""
+        await read(self.store, ledger)
+        count = len(ledger)
+        if self.hosts.store and await self.store.has(Name(LEDGER, count + 1)):
+            await read(self.store, ledger)
+            if len(ledger) == count:
+                raise FileNotFoundError(f"it has lost entry {count} of its ledger")
 
-    def _told(self) -> list[Found]:
-        """What each answer says of a run that this host can rejoin."""
-        own, runs, is_first = self._own, [], self._own.hosts.here == 0
-        for host, (welcome, moment) in self.welcomes.items():
-            terms, position, origin = welcome.terms, welcome.position, welcome.origin
-            if terms is None or position is None:
-                continue
-            if is_first and not own.run and not origin.is_named_by(own.out):
-                raise InputError(
-                    f"{own.hosts.label(host)} is still part of the run in "
-                    f"{origin.absolute}. To rejoin that, give it as --out. For a new run, first "
-                    "stop and gather that one, or choose another --port and --data"
-                )
-            if not own.run and own.has_left(terms, origin):  # a new --out is a new run
-                continue
-            if is_first and not own.judged:  # only its log can tell whether its own cell is over
-                position = min(position, welcome.due)
-            # A run that is over has no use for a new host, unless it collects or is waited for.
-            if position != math.inf or welcome.gathering or own.saved is not None or is_first:
-                epoch = moment - position * own.period
-                runs.append(Found(terms.nonce, origin, terms, epoch))
-        return runs
+    def _complaint(self, missing: list[int]) -> str:
+        names = ", ".join(map(self.hosts.label, missing[:_SHOWN]))
+        more = f" and {len(missing) - _SHOWN} more" if len(missing) > _SHOWN else ""
+        causes = (
+            f". {self.hosts.label(host)} was turned away: it has {self._turned_away[host]}"
+            for host in missing[:_SHOWN]
+            if host in self._turned_away
+        )
+        stranger = (
+            ". A caller with another secret was turned away" if self.contacts.strangers else ""
+        )
+        return f"no answer from {names}{more} in {self.wait_s:g} s{''.join(causes)}{stranger}"
 
-    def _may_be_over(self) -> bool:
-        """For a host that has left: whether to wait for a new run. Not if it is only cut off."""
-        if not self._all_tried() or self._hears_a_call():
-            return True
-        return not (self._any_out_of_reach() or self._waited)
+    async def _call_host_0(self) -> None:
+        label, call = self.hosts.label(0), Call(ROLL, msgpack.encode(self._card()))
+        try:
+            answer = await self.contacts.call(0, call)
+        except WrongSecret as error:
+            raise InputError(f"{label}: {error}. {SECRET_ADVICE}") from None
+        except OSError as error:
+            if self._is_called and isinstance(error, ConnectionRefusedError):
+                raise SimulatorError(f"roll call: {label} has given up") from None
+            where = f"{label}, port {self.hosts.port}"
+            raise _Absent(f"{where}: {words(error)} for {self.wait_s:g} s") from None
+        if other := terms.difference(self._card()[1], msgpack.decode(answer, type=Terms)):
+            raise InputError(f"{label} has {other}")
+        self._is_called = True
 
-    def _any_out_of_reach(self) -> bool:
-        troubles = self._troubles.values()
-        return not all(isinstance(one, ConnectionRefusedError | Refusal) for one in troubles)
+    def _card(self) -> tuple[int, Terms]:
+        """A later start may have other hosts, but those that begin a run must agree on them."""
+        return self.hosts.here, self.own | {"number of --hosts": str(len(self.hosts.names))}
 
-    def _no_answer(self) -> str:
-        hosts = self._own.hosts
-        if self._roll_call is not None:
-            return self._roll_call.complaint(None, list(self._turned_away))
-        if self._own.run:
-            return (
-                f"no other host has told this one the run's time in {hosts.wait_s:g} s, which it "
-                "needs after a reboot or on an empty disk. Try again, or finish "
-                f"the run with `gridsieve gather`. Its records are in {self._own.folder}"
+    async def _take_call(self, body: bytes) -> bytes:
+        index, theirs = msgpack.decode(body, type=tuple[int, Terms])
+        ours = self._card()[1]
+        if other := terms.difference(ours, theirs):
+            self._turned_away[index] = other
+        else:
+            self._came.add(index)
+            if self._came.issuperset(self.hosts.others):
+                self._all_came.set()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_begun.wait(), _HELD_S)
+        return msgpack.encode(ours)
+
+    def _require_terms(self, member: Member) -> None:
+        start, ours = member.ledger.start, dict(self.own)
+        if member.ledger.verdict is None:
+            ours[terms.SECRET] = terms.check_value(self.secret, start.author)
+        else:  # it is only read
+            del ours[terms.VERSION]
+        if not (self.hosts.is_guest or self.remembered or self.resumes):  # it may mean a new run
+            ours[terms.HOSTS] = ",".join(self.hosts.names)
+        if other := terms.difference(ours, start.terms):
+            remedy = "--resume" if other.endswith(terms.HOSTS) else "what it began with"
+            raise InputError(
+                f"the run in {self.place} has {other}. To go on with it, give {remedy}. "
+                "A new run needs a place of its own"
             )
-        trouble = words(self._troubles[0]) if 0 in self._troubles else "no new run"
-        return f"roll call: {hosts.label(0)}, port {hosts.port}: {trouble} for {hosts.wait_s:g} s"
+        is_unasked = not (self.hosts.is_guest or self.remembered or self.resumes or self._is_in_it)
+        if is_unasked and self.hosts.store and (member.ledger.verdict or self.hosts.is_alone):
+            raise InputError(
+                f"{self.place} holds a run already. To go on with it, or to print its verdict, "
+                "give --resume. A new run needs a place of its own"
+            )
+        origin = Out.origin(start.terms)
+        is_new_guest = self.hosts.is_guest and not parts.has_left(
+            run_id(start.author).hex(), Path(origin.absolute), self.out, self.hosts
+        )
+        may_differ = is_new_guest or self.remembered or (self.resumes and self.hosts.store)
+        if not (may_differ or origin.is_named_by(Out.of(self.out))):
+            raise InputError(
+                f"the run in {self.place} has another --out ({origin.absolute}). "
+                "To go on with it, give that. A new run needs a place of its own"
+            )
+
+
+class _Absent(ConnectionError):
+    """A host that the start needs has not come yet."""

@@ -7,18 +7,15 @@ import asyncio
 import ctypes
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from functools import partial
 from threading import Event, Lock, Thread
 from typing import Any, Generic, Self, TypeVar
-
-from gridsieve.system.watched import Watched
 
 Result = TypeVar("Result")
 Work = Coroutine[Any, Any, Result]
 
 BLOCKING_CALLS = 16  # at once; a thread is started only when the others are busy
 _M_ARENA_MAX = -8
+_CLOSED = "this host has left the run"
 
 
 class Job(Generic[Result]):
@@ -44,7 +41,12 @@ class Job(Generic[Result]):
 
     def _begin(self, work: Work[Result]) -> None:
         self._task = self._loop.create_task(work)
-        self._task.add_done_callback(lambda _: self._ended.set())
+        self._task.add_done_callback(self._end)
+
+    def _end(self, task: "asyncio.Task[Result]") -> None:
+        if not task.cancelled():
+            task.exception()  # else asyncio prints one that nobody asks for
+        self._ended.set()
 
 
 class Loop:
@@ -55,22 +57,34 @@ class Loop:
         self._loop = asyncio.SelectorEventLoop()
         self._loop.set_default_executor(ThreadPoolExecutor(BLOCKING_CALLS, "blocking"))
         self._thread = Thread(target=self._loop.run_forever, name="hosts", daemon=True)
-        self._starting = Lock()
+        self._starting, self._is_closed = Lock(), False
 
     def start(self, work: Work[Result]) -> Job[Result]:
-        with self._starting:  # only now, so that the launcher can first fork without threads
-            if self._thread.ident is None:
-                self._thread.start()
-        return Job(self._loop, work)
+        """A thread that outlasts the loop, as one that serves the operator may, gets an error."""
+        with self._starting:
+            if self._is_closed:
+                work.close()
+                raise ConnectionAbortedError(_CLOSED)
+            return self._start(work)
 
     def run(self, work: Work[Result]) -> Result:
-        return self.start(work).result()
+        try:
+            return self.start(work).result()
+        except asyncio.CancelledError:
+            raise ConnectionAbortedError(_CLOSED) from None
+
+    def _start(self, work: Work[Result]) -> Job[Result]:
+        if self._thread.ident is None:  # only now, so that the launcher can fork without threads
+            self._thread.start()
+        return Job(self._loop, work)
 
     def close(self) -> None:
         async def cancel_the_rest() -> None:
             await _cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-        self.run(cancel_the_rest())
+        with self._starting:
+            self._is_closed = True
+        self._start(cancel_the_rest()).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
@@ -103,31 +117,6 @@ async def each(hosts: list[int], step: Callable[[int], Work[object]]) -> None:
     async with Tasks() as tasks:
         if hosts:
             await asyncio.wait([tasks.start(step(host)) for host in hosts])
-
-
-async def until(
-    changed: Watched, condition: Callable[[], Result], wait_s: float | None = None
-) -> Result:
-    """As ``changed.wait_for``, but the loop goes on meanwhile."""
-    event = asyncio.Event()
-    wake = partial(asyncio.get_running_loop().call_soon_threadsafe, event.set)
-
-    def look() -> Result:
-        with changed:
-            changed.watchers.add(wake)
-            event.clear()
-            return condition()
-
-    try:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
-                while not (result := look()):
-                    await event.wait()
-                return result
-        return look()
-    finally:
-        with changed:
-            changed.watchers.discard(wake)
 
 
 async def _cancel(tasks: set[asyncio.Task[Any]]) -> None:

@@ -29,6 +29,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
+from gridsieve.records.observations import Turn
 from gridsieve.records.segment import PLANT
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system import cgroups
@@ -37,14 +38,13 @@ Config = ControllerConfig | PlantConfig | MonitorConfig
 
 
 class Configs:
-    """``left_off`` is for a host that rejoins: by island, where its plants had got to."""
+    """``left_off`` is for a cell that goes on: by island, where its plant had got to."""
 
     def __init__(
-        self, part: Part, nonce: str, ports: list[list[int]], left_off: dict[int, LeftOff] | None
+        self, part: Part, ports: list[list[int]], left_off: dict[int, LeftOff] | None
     ) -> None:
         self._part = part
         self._layout = part.layout
-        self._nonce = nonce
         self._ports = ports
         self._left_off = left_off or {}
         self._islands = scenarios.split(part.scenario)
@@ -55,7 +55,7 @@ class Configs:
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
-        self.key_seed, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
+        self.key_seed, warm_up = part.key("keys"), part.key("warm-up keys")
         events = scenarios.event_numbers(part.scenario)
         self._kits = {
             number: outfit.kits(self._islands[number], self.key_seed, events[number])
@@ -67,13 +67,19 @@ class Configs:
             for number in here
         }
 
+    def turns(self, first: int) -> list[Turn]:
+        """Of the controllers that start after the cell's first round."""
+        delays = zip(self._part.own_nodes(), self.delays, strict=True)
+        return [Turn(first, first + delay, node) for node, delay in delays if delay]
+
     def public_keys(self) -> PublicKeys:
-        """Of the islands here; on host 0, of the whole fleet."""
+        """Of the cell's islands."""
         found = PublicKeys()
-        for number, island in enumerate(self._part.scenario.islands):
+        for number in self._part.islands:
+            island = self._part.scenario.islands[number]
             if number in self._kits:
                 outfit.add_public_keys(found, island, self._kits[number][0].keys)
-            elif self._part.host == 0:
+            else:
                 outfit.add_public_keys(found, island, keying.keys(self.key_seed, island)[0])
         return found
 
@@ -153,9 +159,11 @@ class Configs:
         kit = self._kits[one.island][one.place]
         neighbors = [self._layout.controllers[one.island][other] for other in kit.neighbors]
         far = sum(1 << slot for slot, other in enumerate(neighbors) if other.host != one.host)
+        # A host that was fenced may run on, and send rounds that are void to these ports.
+        salt = b"" if self._part.alone else self._part.cell.encode()
         return ControllerConfig(
-            kit=kit._replace(far_slots=far),
-            run_id=log.run_id(self._nonce).hex(),
+            kit=kit._replace(far_slots=far, keys=kit.keys.salted(salt)),
+            run_id=log.run_id(self._part.run).hex(),
             warm_up_keys=self._warm_up_keys[one.island][one.place],
             order_key=self._order_key(one),
             island=one.island,
@@ -200,9 +208,9 @@ class Configs:
     def _monitor(self) -> MonitorConfig:
         part, layout = self._part, self._layout
         far = [hold for at, hold in self._holds.items() if layout.plants[at].host != part.host]
+        others = [host for host in layout.hosts if host != part.host]
         return MonitorConfig(
             host=part.host,
-            address=part.addresses[part.host],
             ends=[
                 LinkEndConfig(
                     link=self._link(number, route.plant.host, route.plant.worker),
@@ -213,12 +221,10 @@ class Configs:
                 for number, route in enumerate(layout.routes)
                 if route.host == part.host
             ],
-            peers={at: self._address(at, layout.monitors[at]) for at in layout.peers(part.host)},
-            cell=layout.cell(part.host),
-            backups=layout.backups(part.host),
-            heartbeat_key=part.key(self._nonce, "heartbeats"),
+            peers={at: self._address(at, layout.monitors[at]) for at in others},
+            heartbeat_key=part.key(f"{part.cell} heartbeats"),
             cores=self.cores,
-            far_holds=far if part.waits and len(layout.cell(part.host)) > 1 else None,
+            far_holds=far if part.waits and others else None,
             phases={plant.worker: plant.phase for plant in layout.plants_on(part.host)},
         )
 
@@ -239,16 +245,15 @@ class Configs:
         return sum(bus in (line.start, line.end) for line in island.lines)
 
     def _order_key(self, one: Placement) -> bytes:
-        return self._part.key(self._nonce, f"orders {one.island} {one.place}")
+        return self._part.key(f"orders {one.island} {one.place}")
 
     def _address(self, host: int, worker: int) -> Address:
-        seat = self._layout.cell(host).index(host)
-        return Address(host, self._part.addresses[host], self._ports[host][worker], seat)
+        return Address(host, self._part.addresses[host], self._ports[host][worker])
 
     def _link(self, number: int, host: int, worker: int) -> LinkConfig:
         return LinkConfig(
             number,
             self._address(host, worker),
-            self._part.key(self._nonce, f"plant link {number}"),
-            self._part.key(self._nonce, f"warm-up plant link {number}"),
+            self._part.key(f"{self._part.cell} plant link {number}"),
+            self._part.key(f"{self._part.cell} warm-up plant link {number}"),
         )

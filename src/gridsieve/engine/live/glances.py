@@ -1,33 +1,33 @@
-"""What the live page needs of a host's segments. Each host boils its own down, so no rows travel.
-
-Only for the islands that are being drawn do the plant's rows come too.
-"""
+"""What an operator is shown of a segment. Each host boils its own down, so that no rows travel."""
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
-from contextlib import suppress
-from pathlib import Path
-from typing import Final
+from collections.abc import Iterator
+from typing import Any, Final
 
 import numpy as np
-from msgspec import Struct, field, json
+from msgspec import Struct, json
 from msgspec.structs import replace
 
-from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.judge.terms import QUIET, Array
+from gridsieve.ledger.entries import Progress, Segment
 from gridsieve.records import log
-from gridsieve.records.observations import Behind, Broken
+from gridsieve.records import observations as seen
+from gridsieve.records.observations import Broken, Isolated, Marked, Observation
+from gridsieve.records.payload import Payload
 from gridsieve.records.raw import PEAK_COLUMNS, PLANT_COLUMNS, ROW_SIZE, plant_size
-from gridsieve.records.segment import AFTER_THE_END, PLANT, Rows, Segment, SegmentKey, Start
-from gridsieve.records.store import FILE_NAME
-from gridsieve.scenario.model import Island, Scenario, Settings
+from gridsieve.records.segment import PLANT, Rows, SegmentKey, StreamId
+from gridsieve.scenario.model import Event, Island, Scenario, Settings
 
 WINDOW_ROUNDS: Final = 1500  # that the charts show
 ABSENT_ROUNDS: Final = 100  # without a row, after which a node shows as down
 
-_AT_ONCE: Final = 16  # segments
 _VERDICT_NOTE: Final = re.compile(rb'\n(\[\d+, \d+, \d+, "verdict".*)')
+_SHOWN: Final = (
+    *(seen.Note, seen.Behind, seen.SlowCode, seen.OrderPosted, seen.Prolonged),
+    *(seen.Killed, seen.Stopped, seen.Continued, seen.Signalled, seen.SlowSync, seen.NoRig),
+    *(seen.MonitorGap, seen.MissedBeats, seen.Undelivered),
+)
 
 
 class Ran(Struct, array_like=True):
@@ -50,13 +50,57 @@ class Excursion(Struct, array_like=True):
     rounds: int
     extremes: tuple[float, float]
 
+    @property
+    def round(self) -> int:
+        """Its last."""
+        return self.until - 1
 
-class Glance(Segment):
-    """Of a segment's own fields, it has only what tells how its cell gets on, and proofs."""
 
-    ran: list[Ran] = field(default_factory=list)
-    excursions: list[Excursion] = field(default_factory=list)
-    marks: list[tuple[int, bytes]] = field(default_factory=list)  # island, and a note
+class Sighting(Struct, array_like=True):
+    """What one host of a cell has seen."""
+
+    stream: SegmentKey  # that of its first frame
+    seen: list[Observation]
+
+
+class Crew(Struct, array_like=True):
+    """A cell that begins."""
+
+    cell: StreamId
+    islands: list[int]
+    helpers: list[str]  # the names of their hosts
+
+    def hosts(self, owner: int, names: list[str]) -> list[int]:
+        """By seat. ``names`` is by host."""
+        return [owner, *(names.index(name) if name in names else owner for name in self.helpers)]
+
+
+class Glance(Struct):
+    """``ran`` and ``excursions`` are only for the live page."""
+
+    host: int
+    progress: list[Progress]
+    crews: list[Crew] = []
+    sightings: list[Sighting] = []
+    marks: list[Isolated | Marked] = []
+    ran: list[Ran] = []
+    excursions: list[Excursion] = []
+    number: int = 0  # of the segment
+
+
+class Outlook(Struct):
+    """What the live page has not had yet, and who runs what now. ``names`` is by host."""
+
+    names: list[str]
+    glances: list[Glance] = []
+    events: list[Event] = []  # the injected ones, in the ledger's order
+    breaks: list[Broken] = []
+    rows: list[Rows] = []  # of the plants that are drawn
+    owners: dict[int, int] = {}  # by island
+    ended: list[int] = []  # islands
+    silent: list[int] = []  # hosts
+    slowdown: float = 1.0
+    scenario: Scenario | None = None  # in the first, as it was before round 0
 
 
 def limits(settings: Settings) -> dict[str, tuple[float, float]]:
@@ -94,51 +138,42 @@ def plant_rows(island: Island, data: bytes) -> Array:
 
 
 class Glancer:
-    """``folder`` has the stores of this host's controllers, if the page's host lacks them."""
-
-    def __init__(self, scenario: Scenario, folder: Path | None = None) -> None:
-        self._folder = folder
+    def __init__(self, scenario: Scenario) -> None:
         self._islands, self._limits = scenario.islands, limits(scenario)
         self._columns: dict[int, dict[str, Array]] = {}
 
-    def at(self, segment: Segment) -> Glance:
-        found = Glance(segment.key, segment.rounds, end=segment.end, stopped=segment.stopped)
-        found.injected, found.backed_up = segment.injected, segment.backed_up
-        found.follows = segment.follows
-        found.observations = [o for o in segment.observations if isinstance(o, Behind | Broken)]
-        if start := segment.start:
-            hosts = [replace(host, nodes=[]) for host in start.hosts]
-            found.start = Start(engine=start.engine, hosts=hosts, cells=start.cells)
-        for island, lines in segment.notes:
-            found.marks += [(island, note) for note in _VERDICT_NOTE.findall(lines)]
-        found.stores = list(self._proofs(found.marks))
-        nodes = defaultdict(list)
-        for rows in segment.rows:
-            if rows.node == PLANT:
-                found.excursions += self._excursions(rows)
-            else:
-                for span in _spans(rows):
-                    nodes[rows.island, *span].append(rows.node)
-        found.ran = [Ran(*span, own) for span, own in sorted(nodes.items())]
+    def at(self, segment: Segment, host: int, with_rows: bool) -> Glance:
+        found, numbers = Glance(host, segment.progress), range(len(self._islands))
+        for frame in Payload.decode(segment.payload).frames:
+            outline, parcels = log.parcels(frame, numbers, rows=False)
+            if (start := outline.start) and outline.key.seat == 0:
+                helpers = [one.name for one in start.hosts[1:]]
+                found.crews.append(Crew(outline.key.cell, [*start.epochs], helpers))
+            shown: list[Observation] = [o for o in outline.observations if isinstance(o, _SHOWN)]
+            found.sightings.append(Sighting(replace(outline.key, number=0), shown))
+            found.marks += (one for one in outline.observations if isinstance(one, Isolated))
+            for island, parcel in parcels.items():
+                found.marks += (one for lines in parcel.lines for one in self.marks(island, lines))
+            if with_rows:
+                self.add_rows(found, log.decode(frame).rows)
         return found
 
-    def after(self, held: HostLog, last: SegmentKey, drawn: Mapping[int, int]) -> list[Glance]:
-        """At the next few segments of that host. ``drawn`` has, by island, the first round whose
-        rows of the plant are wanted. Those come first, in a glance of their own."""
-        keys = [key for key in held.after(last) if key.incarnation < AFTER_THE_END]
-        found = [self.at(log.decode(frame)) for frame in held.frames(keys[:_AT_ONCE])]
-        rows = list(_newest_of_plants(held, last.host, drawn)) if drawn else []
-        return [Glance(last, rows=rows[::-1]), *found] if rows else found
+    def marks(self, island: int, lines: bytes) -> Iterator[Marked]:
+        """Those among the lines of a ``raw.Notes``."""
+        nodes = self._islands[island].nodes
+        changes: list[Any] = json.decode(b"[%s]" % b",".join(_VERDICT_NOTE.findall(lines)))
+        for round, observer, subject, _, mark, reason, _ in changes:
+            yield Marked(round, nodes[observer], nodes[subject], mark, reason)
 
-    def _proofs(self, marks: list[tuple[int, bytes]]) -> Iterator[tuple[int, int, bytes]]:
-        """The store of each node that has isolated another. It synced the proof before that."""
-        if self._folder is None:
-            return
-        notes = ((island, json.decode(note)) for island, note in marks if b'"hijacked"' in note)
-        for island, observer in sorted({(island, note[1]) for island, note in notes}):
-            name = self._islands[island].nodes[observer]
-            with suppress(OSError):  # that disk was lost since
-                yield island, observer, (self._folder / "state" / name / FILE_NAME).read_bytes()
+    def add_rows(self, glance: Glance, rows: list[Rows]) -> None:
+        nodes = defaultdict(list)
+        for own in rows:
+            if own.node == PLANT:
+                glance.excursions += self._excursions(own)
+            else:
+                for span in _spans(own):
+                    nodes[own.island, *span].append(own.node)
+        glance.ran += [Ran(*span, own) for span, own in sorted(nodes.items())]
 
     def _excursions(self, rows: Rows) -> Iterator[Excursion]:
         number, island = rows.island, self._islands[rows.island]
@@ -166,15 +201,3 @@ def _spans(rows: Rows) -> list[tuple[int, int]]:
     ran = rows.first_round + np.flatnonzero(table.any(axis=1))
     spans = np.split(ran, 1 + np.flatnonzero(np.diff(ran) > ABSENT_ROUNDS))
     return [(int(span[0]), int(span[-1]) + 1) for span in spans]
-
-
-def _newest_of_plants(held: HostLog, host: int, drawn: Mapping[int, int]) -> Iterator[Rows]:
-    oldest = min(drawn.values())
-    arrivals = (key for count in reversed(range(held.count)) for key in held.since(count, 1))
-    for key in (key for key in arrivals if key.host == host and key.incarnation < AFTER_THE_END):
-        for segment in (log.decode(frame, drawn) for frame in held.frames([key])):
-            oldest = max(oldest, segment.rounds - WINDOW_ROUNDS)
-            own = [one for one in segment.rows if one.node == PLANT and one.first_round >= oldest]
-            if segment.rounds <= oldest and not own:
-                return
-            yield from own[::-1]

@@ -9,7 +9,6 @@ from gridsieve import attacks, plant
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.orders import EventName, Injected
 from gridsieve.scenario import limits
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
@@ -20,23 +19,17 @@ class Checker:
 
     def __init__(self, scenario: Scenario) -> None:
         self.agenda = Agenda(scenario.events)
-        self.count = 0  # of the injected events that it has
         self._scenario = scenario
-        self._relevant = dict(zip(self.agenda.names, scenario.events, strict=True))
+        self._relevant = dict(enumerate(scenario.events))
 
-    def add(self, new: list[Injected]) -> None:
-        self.count += len(new)
-        for name, event in self.agenda.add(new).items():
-            if event is None:
-                self._relevant.pop(name, None)
-            else:
-                self._relevant[name] = event
+    def add(self, event: Event) -> None:
+        self._relevant |= self.agenda.add(event)
 
     def forget_before(self, round: int, islands: set[str]) -> None:
         """No event will be asked for that begins on these islands before this round."""
-        for name in _spent(self._relevant.items(), round):
-            if self._relevant[name].by_island().keys() <= islands:
-                del self._relevant[name]
+        for index in _spent(self._relevant.items(), round):
+            if self._relevant[index].by_island().keys() <= islands:
+                del self._relevant[index]
 
     def draft(self, table: str) -> Event:
         """As it would be in round 0, to tell where it is to happen. Nowhere, if it is wrong."""
@@ -52,17 +45,16 @@ class Checker:
         except InputError:  # its words may name an event by its index in the whole list
             return self._check(table, at, self.agenda.events)
 
-    def ended_by(self, event: Event) -> list[Event]:
-        """The hijacks that it cuts short. Each begins anew for its other nodes, on any island."""
-        hijacks = (one for one in self._relevant.values() if one.do == "hijack")
-        is_order = event.do == "reinstate"
-        return [one for one in hijacks if is_order and scenarios.cut_short(one, event, ())]
+    def touched(self, event: Event) -> set[str]:
+        """Its islands, and those of each hijack that it ends, which begins anew for other nodes."""
+        ended = (self.agenda.events[index] for index in self.agenda.ended_by(event))
+        return {island for one in (event, *ended) for island in one.by_island()}
 
     def _check(self, table: str, at: int, others: list[Event]) -> Event:
         scenario = replace(self._scenario, events=others)
         event = scenarios.read_event(table, scenario, at)
         try:
-            msgspec.msgpack.encode(event)  # as the log and the other hosts will get it
+            msgspec.msgpack.encode(event)  # as the ledger will have it
         except OverflowError:
             raise InputError("event.options: a whole number must fit into 64 bits") from None
         whole = scenarios.extended(scenario, event)
@@ -77,18 +69,18 @@ class Checker:
         return event
 
 
-def _spent(events: Iterable[tuple[EventName, Event]], round: int) -> list[EventName]:
+def _spent(events: Iterable[tuple[int, Event]], round: int) -> list[int]:
     """Those that have ended by this round, or that later ones have overridden at every node."""
     spent, overridden = [], set[tuple[Hashable, str]]()
     begun = sorted((pair for pair in events if pair[1].at < round), key=lambda pair: pair[1].at)
-    for name, event in reversed(begun):
+    for index, event in reversed(begun):
         in_force = event.do == "restore" or (event.kind.lasts and event.active(round))
         if (setting := _setting(event)) is not None:
             named = {(setting, node) for node in event.nodes}
             in_force = not named <= overridden or (in_force and event.do == "hijack")
             overridden |= named
         if not in_force:
-            spent.append(name)
+            spent.append(index)
     return spent
 
 

@@ -15,15 +15,11 @@ from importlib import import_module
 from multiprocessing.connection import Connection
 from pathlib import Path
 from threading import Event, Lock, Thread
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, cast
 
-from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.recorder import SEGMENT_S
-from gridsieve.gathering.follower import Closing, Follower, Holdings
-from gridsieve.gathering.island import IslandRecords, IslandResult
-from gridsieve.gathering.outlines import Outlines
+from gridsieve.gathering.follower import Follower
 from gridsieve.records.observations import CpuSpent, Note, Observation
-from gridsieve.records.segment import KeySpan, Start
+from gridsieve.scenario.model import Scenario
 from gridsieve.system import kernel, threads
 from gridsieve.system import workers as pools
 from gridsieve.system.children import Child, ending, portable
@@ -34,10 +30,9 @@ _STOPPED = (
     "The verdict will take longer: {}"
 )
 _REPLACED = "the judge's process {}, so a new one takes over"
+_LOOK_S = 0.25
 _LEAST_PATIENCE_S = 1.0
 _LOADED_ON_FIRST_USE = "numpy.ma", "pyarrow.compute"  # a short run's verdict would wait for them
-
-T = TypeVar("T")
 
 
 class _News(NamedTuple):
@@ -45,96 +40,95 @@ class _News(NamedTuple):
     judged: dict[int, int]
 
 
+class _Begun(NamedTuple):
+    """The thread that gives way has ended its step, and the outcomes are being made."""
+
+
 class LocalJudge:
     """A process that dies is replaced. Failing that, the launcher judges from the log itself."""
 
-    def __init__(self, part: Part, workers: int | None) -> None:
+    def __init__(
+        self, folder: Path, scenario: Scenario, host: int, waits: bool, workers: int | None
+    ) -> None:
         self.judged: dict[int, int] = {}  # rounds, by island
-        self._new = partial(Follower, part.folder, part.scenario, workers)
-        self._serve = partial(_serve, self._new, part.host, not part.waits)
+        self._new = partial(Follower, folder.absolute(), scenario, workers)
+        self._serve = partial(_serve, self._new, host, not waits)
         self._child = Child(self._serve)
         self._is_replaceable = True  # unless it is a replacement that has yet to be heard
         self._instead: Follower | None = None
-        self._following = True
+        self._untold: list[Observation] = []
         self._cpu_s = 0.0
         self._lock = Lock()
 
     def news(self) -> list[Observation]:
-        seen: list[Observation] = []
-        with self._lock:
+        """It does not wait for a call of ``outcomes``."""
+        if not self._lock.acquire(blocking=False):
+            return []
+        try:
             try:
-                while self._following and self._child.pipe.poll():
-                    found, self.judged = self._child.pipe.recv()
-                    seen += found
-                    self._is_replaceable = True
+                while self._instead is None and self._child.pipe.poll():
+                    self._note(self._child.pipe.recv())
             except (EOFError, OSError):
-                seen.append(Note(0, self._replace(ending(self._child.process.wait()))))
-        self._cpu_s = max([self._cpu_s, *(s.seconds for s in seen if isinstance(s, CpuSpent))])
-        return seen
+                self._replace(ending(self._child.process.wait()))
+            seen, self._untold = self._untold, []
+            return seen
+        finally:
+            self._lock.release()
 
-    def holdings(self) -> Holdings:
-        return self._call(Follower.holdings)
-
-    def start(self) -> Start | None:
-        return self._call(Follower.start)
-
-    def outlines(self, spans: list[KeySpan]) -> Outlines:
-        return self._call(Follower.outlines, spans)
-
-    def frames(self, spans: list[KeySpan]) -> list[bytes]:
-        return self._call(Follower.frames, spans)
-
-    def add(self, frames: list[bytes]) -> None:
-        self._call(Follower.add, frames)
-
-    def close(self, closing: Closing) -> list[IslandResult]:
-        return self._call(Follower.close, closing)
-
-    def records(self, closing: Closing) -> dict[int, IslandRecords]:
-        return self._call(Follower.records, closing)
+    def outcomes(self, islands: list[int]) -> dict[int, bytes]:
+        """Once the folder has every segment of them."""
+        with self._lock:
+            if self._instead is not None:
+                return self._instead.outcomes(islands)
+            try:
+                result, error = self._ask(islands)
+            except (EOFError, OSError) as trouble:
+                if self._child.pipe.closed:
+                    raise BrokenPipeError("the judge has been ended") from None
+                self._child.process.kill()
+                found = self._new().outcomes(islands)
+                how = ending(self._child.process.wait())
+                self._replace("did not answer" if isinstance(trouble, TimeoutError) else how)
+                return found
+            if error is not None:
+                raise error
+            return cast("dict[int, bytes]", result)
 
     def end(self) -> None:
         self._child.close()
 
-    def _replace(self, how: str) -> str:
-        """Says what was done. The launcher has threads by now, so it must not fork."""
+    def _note(self, news: _News) -> None:
+        self._untold += news.seen
+        self.judged, self._is_replaceable = news.judged, True
+        spent = (one.seconds for one in news.seen if isinstance(one, CpuSpent))
+        self._cpu_s = max([self._cpu_s, *spent])
+
+    def _replace(self, how: str) -> None:
+        """The launcher has threads by now, so it must not fork."""
         if self._is_replaceable:
             self._is_replaceable = False
             with suppress(OSError):
                 self._child.close()
                 self._child = Child(self._serve, fresh=True)
-                return _REPLACED.format(how)
-        self._following, self._instead = False, self._new()
-        return _STOPPED.format(f"its process {how}")
+                return self._untold.append(Note(0, _REPLACED.format(how)))
+        self._instead = self._new()
+        self._untold.append(Note(0, _STOPPED.format(f"its process {how}")))
 
-    def _call(self, method: Callable[..., T], *arguments: object) -> T:
-        with self._lock:
-            if self._instead is None:
-                try:
-                    result, error = self._ask(method, arguments)
-                except (EOFError, OSError):
-                    if self._child.pipe.closed:
-                        raise BrokenPipeError("the judge has been ended") from None
-                    self._child.process.kill()
-                    self._instead = self._new()
-                else:
-                    if error is not None:
-                        raise error
-                    return cast("T", result)
-            return method(self._instead, *arguments)
-
-    def _ask(self, method: Callable[..., object], arguments: object) -> Any:
-        """Other programs can keep the idle thread from ever ending its step. So the first answer
-        is awaited for only as long as it would take to do all its work again. Later ones are
-        awaited unless the process has been stopped."""
-        pipe, first, self._following = self._child.pipe, self._following, False
-        pipe.send((method, arguments))
+    def _ask(self, islands: list[int]) -> Any:
+        """Other programs can keep the idle thread from ever ending its step. So that is awaited for
+        only as long as it would take to do all its work again."""
+        pipe, has_begun = self._child.pipe, False
+        pipe.send(islands)
         while True:
-            if pipe.poll(_LEAST_PATIENCE_S + self._cpu_s / pools.cores()):
-                if not isinstance(answer := pipe.recv(), _News):
-                    return answer
-            elif first or kernel.state(self._child.process.pid) == "T":
-                raise TimeoutError
+            if not pipe.poll(_LEAST_PATIENCE_S + self._cpu_s / pools.cores()):
+                if not has_begun or kernel.state(self._child.process.pid) == "T":
+                    raise TimeoutError
+            elif isinstance(answer := pipe.recv(), _News):
+                self._note(answer)
+            elif isinstance(answer, _Begun):
+                has_begun = True
+            else:
+                return answer
 
 
 def _serve(new: Callable[[], Follower], host: int, strict: bool, pipe: Connection) -> None:
@@ -143,7 +137,7 @@ def _serve(new: Callable[[], Follower], host: int, strict: bool, pipe: Connectio
     _drop_inherited(pipe.fileno())
     pools.spare_pages()
     threads.limit_openblas()
-    followers, asked = [new()], Event()
+    followers, asked, failed = [new()], Event(), Event()
 
     def follow() -> None:
         _give_way(strict)
@@ -151,27 +145,31 @@ def _serve(new: Callable[[], Follower], host: int, strict: bool, pipe: Connectio
             _follow(followers[0], host, pipe, asked)
         except Exception as error:  # the run is worth more, and `verify` will meet the error again
             followers[0] = new()
+            failed.set()
             with suppress(ConnectionError):
                 pipe.send(_News([Note(0, _STOPPED.format(repr(error)))], {}))
 
-    thread = Thread(target=follow, name="judge", daemon=True)
-    thread.start()
     while True:
-        method, arguments = pipe.recv()
+        thread = Thread(target=None if failed.is_set() else follow, name="judge", daemon=True)
+        thread.start()
+        islands = pipe.recv()
         asked.set()
         thread.join()
+        asked.clear()
+        pipe.send(_Begun())
         try:
-            pipe.send((method(followers[0], *arguments), None))
+            pipe.send((followers[0].outcomes(islands), None))
         except Exception as error:
+            followers[0] = new()
             pipe.send((None, portable(error)))
 
 
 def _follow(follower: Follower, host: int, pipe: Connection, asked: Event) -> None:
     for name in _LOADED_ON_FIRST_USE:
         import_module(name)
-    while not asked.wait(SEGMENT_S):
+    while not asked.wait(_LOOK_S):
         judged, again = follower.judged, follower.again
-        for finding in follower.follow(host, time.monotonic()):
+        for finding in follower.follow(host):
             if finding is not None:
                 pipe.send(_News([finding], follower.judged))
             if asked.is_set():

@@ -2,12 +2,13 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from gridsieve.engine.live.processes.clock import CATCH_UP
-from gridsieve.gathering.paces import Blame
 from gridsieve.records.info import CLOSE_ROUNDS, MOST_BEHIND_ROUNDS, ON_TIME, Pace
 from gridsieve.records.observations import Behind, Overrun
+from gridsieve.records.paces import Blame
 
 _STALE_S = 3.0  # a host that is behind says so several times in a second
 
@@ -79,15 +80,17 @@ class LagWatch:
 class Laggards:
     """The cells that are far behind the wall clock, for the user. ``names`` is by host."""
 
-    def __init__(self, names: list[str], cell: Callable[[int], list[int]], period: float) -> None:
+    def __init__(self, names: list[str], period: float) -> None:
         self._names = names
-        self._cell = cell
         self._least_s = MOST_BEHIND_ROUNDS * period
         self._noted_s = self._least_s  # the lag from which the user is told again
-        self._latest: dict[int, tuple[float, Behind]] = {}  # by first host, with when it came
+        self._latest: dict[int, tuple[float, Behind]] = {}  # by owner, with when it came
+        self._crews: dict[int, list[int]] = {}  # by each of their hosts
 
-    def add(self, behind: Behind, now: float) -> None:
-        self._latest[self._cell(behind.host)[0]] = now, behind
+    def add(self, behind: Behind, crew: list[int], now: float) -> None:
+        """``crew`` has the cell's hosts by seat."""
+        self._latest[crew[0]] = now, replace(behind, host=crew[behind.host])
+        self._crews |= dict.fromkeys(crew, crew)
 
     def current(self, now: float) -> list[Behind]:
         """The furthest behind first."""
@@ -98,7 +101,7 @@ class Laggards:
     def words(self, now: float) -> str:
         if not (current := self.current(now)):
             return ""
-        worst, hosts = current[0], sum(len(self._cell(one.host)) for one in current)
+        worst, hosts = current[0], len({host for one in current for host in self._crews[one.host]})
         others = f" ({hosts} hosts are behind)" if hosts > 1 else ""
         return f"{worst.seconds:.1f} s behind, held back by {worst.cause(self._names)}{others}"
 

@@ -23,12 +23,19 @@ _GLANCE_S = 0.1
 
 
 def check(
-    workers: int, descriptors: int, folder: Path, disk_bytes: int, spares: int = 0, events: int = 0
+    workers: int,
+    descriptors: int,
+    folder: Path,
+    disk_bytes: int,
+    spares: int = 0,
+    events: int = 0,
+    unborn: int = 0,
 ) -> float:
     """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough.
 
     ``spares`` are the processes that may stand ready for a restart, beside those they replace.
     ``events`` counts each of an island's once for each of its controllers here.
+    ``unborn`` are the launcher's own processes and threads that are still to come.
     Returns how many spares there is room for.
     """
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
@@ -41,7 +48,7 @@ def check(
     threads = 2 * (workers + spares) + 16
     slack = math.inf
     if os.geteuid() != 0:
-        of_user = threads + _threads_elsewhere()
+        of_user = threads + unborn + _threads_elsewhere()
         slack = _raise_limit(resource.RLIMIT_NPROC, of_user, "processes and threads", "-u")
     room = cgroups.room("pids", "pids.max", "pids.current")
     if room < threads:

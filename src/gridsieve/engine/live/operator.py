@@ -13,42 +13,47 @@ import socket
 import struct
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from hashlib import blake2b
 from multiprocessing.connection import Connection
 from pathlib import Path
 from threading import Thread
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 
-from gridsieve.errors import InputError
-from gridsieve.records.orders import EventId
-from gridsieve.records.segment import Segment, SegmentKey
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.processes import is_own_user
 
 if TYPE_CHECKING:
-    from gridsieve.engine.live.hostlog import HostLog
+    from gridsieve.engine.live.glances import Outlook
 
 _LONGEST_REQUEST = 1 << 20
 _RETRY_S = 0.1
 TAKING_S = 5.0  # for the run to take an order, which is void after that
-ANSWERING_S = 20.0  # more, for its checks, and for disks and other hosts to confirm it
+ANSWERING_S = 20.0  # more, for its checks, and for the store and the owners to confirm it
 _FEEDING_S = 1.0  # for an answer to a ``Feed``, which is otherwise left for its next poll
 
 
 class Confirmed(msgspec.Struct):
-    id: EventId
+    id: str
     event: Event
-    number: int  # its index in the scenario, unless an earlier event has yet to reach this host
-    silent: list[int] = []  # hosts that are to carry it out, and did not answer
+    number: int  # its index in the scenario
+    silent: list[int] = []  # hosts that own its islands, and did not answer
+    begins: int = 0  # on the last of the islands that did
 
     def caveat(self) -> str:
-        """The line that is to follow any confirmation. Empty if every host has answered."""
-        hosts = ", ".join(map(str, self.silent))
-        return hosts and f"\nIt may begin late, or never, on the hosts that did not answer: {hosts}"
+        """The lines that are to follow any confirmation. Empty if it begins in time everywhere."""
+        lines = ""
+        if self.begins > self.event.at:
+            lines += f"\nIt was saved too late for that, and begins by round {self.begins}."
+        if hosts := ", ".join(map(str, self.silent)):
+            lines += "\nIt may begin late, or not before the run ends, on the islands of the hosts "
+            lines += f"that did not answer: {hosts}"
+        return lines
 
 
 class _Order(msgspec.Struct, tag=True, kw_only=True):
@@ -81,19 +86,35 @@ class Briefing(msgspec.Struct):
     round: int
 
 
-class Wish(msgspec.Struct, tag=True):
+class _Explain(_Order):
+    node: str
+
+
+class _Wish(msgspec.Struct, tag=True):
     """What a ``Feed`` wants next."""
 
-    after: dict[int, SegmentKey]  # by host
     drawn: dict[int, int]  # by island, the first round of which the plant's rows are wanted
 
 
-class _Fed(msgspec.Struct):
-    frames: list[bytes]
-    glances: list[bytes]  # each is a list of them
+_Request = _Inject | _Stop | _Brief | _Explain
 
 
-Looking = Callable[[Wish], list[bytes]]
+class Looking(Protocol):
+    def look(self, drawn: dict[int, int]) -> Outlook: ...
+
+    def close(self) -> None: ...
+
+
+class Serving(Protocol):
+    def inject(self, table: str) -> Confirmed: ...
+
+    def order_stop(self) -> int: ...
+
+    def briefing(self) -> Briefing: ...
+
+    def excerpt(self, node: str) -> dict[str, bytes]: ...
+
+    def lookout(self) -> Looking: ...
 
 
 class _Answer(msgspec.Struct):
@@ -101,6 +122,7 @@ class _Answer(msgspec.Struct):
     injected: Confirmed | None = None
     end: int = 0
     briefing: Briefing | None = None
+    excerpt: dict[str, bytes] = {}
 
 
 def inject(folder: Path, table: str | Mapping[str, Any]) -> Confirmed:
@@ -129,43 +151,44 @@ def stop(folder: Path) -> int:
     return _ask(folder, _Stop()).end
 
 
-class Feed:
-    """This host's segments, and a ``Glance`` at each of the others', from round 0 on.
+def excerpt(folder: Path, node: str) -> dict[str, bytes] | None:
+    """The files of a run folder that explain a node so far. None if no run there answers."""
+    try:
+        return _ask(folder, _Explain(node)).excerpt
+    except InputError:
+        return None
 
-    It may be made before the run has started.
-    A segment is cut four times a second. Nothing that the reader does can delay a round.
+
+class Feed:
+    """What the live page shows of the whole fleet, from round 0 on.
+
+    It may be made before the run has started. Nothing that the reader does can delay a round.
     """
 
-    def __init__(self, folder: Path, *, or_guest: bool = True) -> None:
-        self._folder, self._or_guest = folder, or_guest
+    def __init__(self, folder: Path, process: int | None = None) -> None:
+        """``process`` is the id of the host's command, if no other of the run's will do."""
+        self._folder, self._process = folder, process
         self._connection: Connection | None = None
-        self._last: dict[int, SegmentKey] = {}
         self._ended = self._has_asked = False
 
-    def poll(self, drawn: dict[int, int] | None = None) -> list[Segment]:
-        """Some of those that have come since the last call. Each host's are in order."""
-        from gridsieve.engine.live.glances import Glance
-        from gridsieve.records import log
+    def poll(self, drawn: dict[int, int] | None = None) -> Outlook | None:
+        """Some of what has come since the last call, if the run answers."""
+        from gridsieve.engine.live.glances import Outlook
 
-        segments: list[Segment] = []
         try:
             if self._connection is None and not self._ended:
-                self._connection = _connect(self._folder, or_guest=self._or_guest)
+                self._connection = _connect(self._folder, self._process)
             if self._connection and not self._has_asked:
-                self._connection.send_bytes(msgspec.msgpack.encode(Wish(self._last, drawn or {})))
+                self._connection.send_bytes(msgspec.msgpack.encode(_Wish(drawn or {})))
                 self._has_asked = True
             if self._connection and self._connection.poll(_FEEDING_S):
                 self._has_asked = False
-                fed = msgspec.msgpack.decode(self._connection.recv_bytes(), type=_Fed)
-                segments += map(log.decode, fed.frames)
-                for body in fed.glances:
-                    segments += msgspec.msgpack.decode(body, type=list[Glance])
+                return msgspec.msgpack.decode(self._connection.recv_bytes(), type=Outlook)
         except InputError:
             pass
         except (EOFError, OSError):
             self.close()
-        self._last |= {one.key.host: one.key for one in segments}
-        return segments
+        return None
 
     def close(self) -> None:
         connection, self._connection, self._ended = self._connection, None, True
@@ -193,20 +216,25 @@ def _path_address(out: Path) -> str:
     return f"\0gridsieve/{os.geteuid()}/{digest}"
 
 
-def _connect(folder: Path, *, or_guest: bool = True) -> Connection:
+def _process_address(process: int) -> str:
+    return f"\0gridsieve/{os.geteuid()}/process-{process}"
+
+
+def _connect(folder: Path, process: int | None = None) -> Connection:
     """To host 0. A guest on this machine takes orders as well, and may be listening sooner."""
-    guests = [(_address, own) for own in sorted(folder.glob("host-*"))] + [(_path_address, folder)]
-    for address, own in [(_address, folder), *(guests if or_guest else [])]:
+    addresses = [partial(_address, own) for own in (folder, *sorted(folder.glob("host-*")))]
+    addresses.append(partial(_path_address, folder))
+    for address in addresses if process is None else [partial(_process_address, process)]:
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
             timeval = struct.pack("ll", math.ceil(TAKING_S), 0)
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)
-            end.connect(address(own))
+            end.connect(address())
             if is_own_user(end):
                 return Connection(end.detach())
     raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
 
-def _ask(folder: Path, request: _Inject | _Stop | _Brief) -> _Answer:
+def _ask(folder: Path, request: _Request) -> _Answer:
     with _connect(folder) as connection:
         try:
             request.deadline = time.monotonic() + TAKING_S
@@ -233,31 +261,19 @@ def _ask(folder: Path, request: _Inject | _Stop | _Brief) -> _Answer:
 
 
 class OperatorServer:
-    """The launcher's end. ``lookout`` is called for each ``Feed``."""
+    """The launcher's end."""
 
-    def __init__(
-        self,
-        inject: Callable[[str], Confirmed],
-        stop: Callable[[], int],
-        held: HostLog,
-        host: int,
-        lookout: Callable[[], Looking],
-        brief: Callable[[], Briefing],
-    ) -> None:
-        self._inject = inject
-        self._stop = stop
-        self._brief = brief
-        self._held = held
-        self._first = SegmentKey(host, -1, 0)
-        self._lookout = lookout
+    def __init__(self, desk: Serving) -> None:
+        self._desk = desk
         self._closed = False
 
     @contextmanager
     def open(self, folder: Path, out: Path | None = None) -> Iterator[None]:
         with self._listening(_address(folder)), ExitStack() as exits:
-            if out is not None:
-                with suppress(OSError):  # another guest on this machine has it, and will do as well
-                    exits.enter_context(self._listening(_path_address(out)))
+            others = [_process_address(os.getpid()), *([_path_address(out)] if out else [])]
+            for address in others:
+                with suppress(OSError):  # another guest, or another run of this process, has it
+                    exits.enter_context(self._listening(address))
             yield
 
     @contextmanager
@@ -288,29 +304,32 @@ class OperatorServer:
     def _serve(self, connection: Connection) -> None:
         with connection, suppress(EOFError, OSError, msgspec.DecodeError):
             data = connection.recv_bytes(_LONGEST_REQUEST)
-            request = msgspec.msgpack.decode(data, type=_Inject | _Stop | _Brief | Wish)
-            if isinstance(request, Wish):
+            request = msgspec.msgpack.decode(data, type=_Request | _Wish)
+            if isinstance(request, _Wish):
                 self._feed(connection, request)
             else:
                 if request.deadline < math.inf:
                     connection.send_bytes(b"")
                 connection.send_bytes(msgspec.msgpack.encode(self._answer(request)))
 
-    def _answer(self, request: _Inject | _Stop | _Brief) -> _Answer:
+    def _answer(self, request: _Request) -> _Answer:
         if time.monotonic() > request.deadline:
             return _Answer("the run got the order too late, and will not obey it. Try again")
         try:
-            if isinstance(request, _Stop):
-                return _Answer(end=self._stop())
-            if isinstance(request, _Brief):
-                return _Answer(briefing=self._brief())
-            return _Answer(injected=self._inject(request.table))
-        except InputError as error:
+            match request:
+                case _Stop():
+                    return _Answer(end=self._desk.order_stop())
+                case _Brief():
+                    return _Answer(briefing=self._desk.briefing())
+                case _Explain():
+                    return _Answer(excerpt=self._desk.excerpt(request.node))
+                case _Inject():
+                    return _Answer(injected=self._desk.inject(request.table))
+        except (InputError, SimulatorError, OSError) as error:
             return _Answer(str(error))
 
-    def _feed(self, connection: Connection, wish: Wish) -> None:
-        held, look = self._held, self._lookout()
-        while not self._closed:
-            frames = held.frames(held.after(wish.after.get(self._first.host, self._first)))
-            connection.send_bytes(msgspec.msgpack.encode(_Fed(frames, look(wish))))
-            wish = msgspec.msgpack.decode(connection.recv_bytes(_LONGEST_REQUEST), type=Wish)
+    def _feed(self, connection: Connection, wish: _Wish) -> None:
+        with closing(self._desk.lookout()) as lookout:
+            while not self._closed:
+                connection.send_bytes(msgspec.msgpack.encode(lookout.look(wish.drawn)))
+                wish = msgspec.msgpack.decode(connection.recv_bytes(_LONGEST_REQUEST), type=_Wish)

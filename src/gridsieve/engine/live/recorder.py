@@ -1,192 +1,132 @@
-"""Cuts what a host's processes have recorded into the segments of its log."""
+"""Cuts what one host's processes of a cell have recorded into frames of the log."""
 
-import time
-from collections.abc import Mapping
-from pathlib import Path
 from threading import Lock
 
-import numpy as np
-
-from gridsieve.engine.live.group import ProcessGroup
-from gridsieve.engine.live.hostlog import HostLog
-from gridsieve.errors import InputError
-from gridsieve.records import log, store
-from gridsieve.records.files import RealFile
+from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.processes.spool import Spool
+from gridsieve.records import log
 from gridsieve.records.info import Pace
 from gridsieve.records.observations import (
     CpuSpent,
-    DiskFound,
-    Heard,
     Judged,
     Observation,
-    Resumed,
+    Prolonged,
     Snapshot,
-    StoreFound,
+    Stored,
 )
-from gridsieve.records.orders import End, EventId, Injected, Numbered
-from gridsieve.records.segment import (
-    DATES,
-    Segment,
-    SegmentKey,
-    Start,
-)
+from gridsieve.records.rounding import plant_sizes
+from gridsieve.records.saved import IslandState
+from gridsieve.records.segment import PLANT, Ending, Segment, SegmentKey, Start
 from gridsieve.records.superseded import superseded
-from gridsieve.runfolder.manifest import with_folders
-from gridsieve.system import folders
-from gridsieve.system.rounds import NEVER
+from gridsieve.runfolder.sizes import taped_rounds
 from gridsieve.system.workers import trim_memory
 
 SEGMENT_S = 0.25
 TRIM_SEGMENTS = 40
 TAPE_SLACK_ROUNDS = 100  # a round may rest on a later one of a host whose clock is ahead
-
-Stores = list[tuple[int, int, bytes]]
+# The bytes that are logged between two checkpoints, as a multiple of a checkpoint's. It bounds both
+# their share of the log and what a takeover has to read.
+CHECKPOINT_RATIO = 32
 
 
 class Recorder:
-    """Of one incarnation. Any thread may ``add``; the rest is for one."""
+    """Any thread may ``add``; the rest is for one. A helper has no ``states``: the owner does."""
 
     def __init__(
-        self,
-        held: HostLog,
-        nonce: str,
-        key: SegmentKey,
-        start: Start | None,
-        plant_sizes: Mapping[int, int] = {},
-        taped_rounds: int = NEVER,
+        self, part: Part, states: dict[int, IslandState], first: int, start: Start
     ) -> None:
-        self._rounds, self._tape_end = key.incarnation, taped_rounds + TAPE_SLACK_ROUNDS
-        self.backed_up = 0
         self.key_seed = b""
-        self._plant_sizes = plant_sizes
-        self._held = held
-        self._nonce = nonce
-        self._start = start
-        self._injected: list[Injected] = []
-        self._numbered: list[Numbered] = []
-        self._snapshots: dict[int, bytes] = {}  # by island; each segment repeats the newest
-        self._snapshot_rounds: dict[int, int] = {}
-        self._heard: dict[tuple[int, int], Heard] = {}  # likewise, by host and incarnation
+        self._run, self._states, self._start, self._rounds = part.run, states, start, first
+        self._tape_end = taped_rounds(part.scenario) + TAPE_SLACK_ROUNDS
+        self._plant_sizes = plant_sizes(part.scenario)
         self._lock = Lock()
-        self._next = Segment(key, start=start)
-        self._cpu_s = {0: -time.process_time()}  # by fork server
+        self._next = Segment(SegmentKey.first(start.epochs, part.host), start=start)
+        self._cpu_s = dict[int, float]()  # by process
+        self._stored: list[Stored] = []  # at a helper
+        self._helpers_frames: list[bytes] = []
+        self._helped: dict[int, int] = {}
+        self._delivered = {node: first for host in start.hosts[1:] for node in host.nodes}
+        self._until_checkpoint = 0  # bytes
 
-    def add(self, *items: Observation | Injected | Numbered | EventId) -> None:
-        """An id withdraws its event."""
+    def begin(self, start: Start) -> None:
+        """Now that the first round has a date."""
+        self._start = self._next.start = start
+
+    def add(self, *items: Observation) -> None:
         with self._lock:
             for item in items:
-                if isinstance(item, Injected):
-                    self._next.injected.append(item)
-                    self._injected.append(item)
-                elif isinstance(item, Numbered):
-                    self._next.numbered.append(item)
-                    self._numbered.append(item)
-                elif isinstance(item, EventId):
-                    self._next.withdrawn.append(item)
-                elif isinstance(item, Snapshot):
-                    self._snapshot_rounds.pop(item.island, None)
-                    if item.data is not None:
-                        self._snapshots[item.island] = item.data
-                        self._snapshot_rounds[item.island] = item.round
+                if isinstance(item, Stored) and not self._states:
+                    self._stored.append(item)
+                elif isinstance(item, Stored | Snapshot):
+                    self._states[item.island].expect(item)
+                elif isinstance(item, Prolonged):
+                    self._states[item.island].prolonged[item.event] = item
+                    self._next.observations.append(item)
                 elif isinstance(item, Judged):
                     self._next.checkpoints.append((item.island, item.round, item.data))
-                elif isinstance(item, Heard):
-                    self._heard[item.peer, item.incarnation] = item
                 elif isinstance(item, CpuSpent):
                     self._cpu_s[item.server] = item.seconds
                 else:
                     self._next.observations.append(item)
 
-    def fail(self, text: str, round: int) -> None:
-        """The simulator itself has failed, and no round before this one is the worse for it."""
-        self._next.failures, self._next.failed_round = [text], round
-
-    def add_stop(self, given: int, confirmed: int) -> None:
-        self._next.stopped, self._next.stop_round, self._next.stop_end = True, given, confirmed
-
-    def follow(self, rounds: int) -> None:
-        self._next.follows = rounds
+    def add_frames(self, frames: list[bytes], nodes: list[str], rounds: int) -> None:
+        """A helper's, which have so many rounds of its nodes."""
+        self._helpers_frames += frames
+        self._delivered |= dict.fromkeys(nodes, rounds)
 
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
 
-    def take(self, group: ProcessGroup) -> list[tuple[int, bytes]]:
-        """Returns the notes. The dates come last, to cover every commit that a row tells of."""
-        self._next.rows += group.spool.take_rows()
-        notes = group.spool.take_notes()
-        self._next.notes += notes
-        self._next.tapes += group.spool.take_tapes()
-        self._next.written = np.array(group.written(), DATES).tobytes()
-        return notes
+    def fail(self, text: str, round: int) -> None:
+        """The run has failed, and no round before this one is the worse for it."""
+        self._next.failures, self._next.failed_round = [text], round
 
-    def cut(self, rounds: int) -> SegmentKey:
+    def take(self, spool: Spool) -> None:
+        """``add`` the observations after this, so that the stores have all that a row tells of."""
+        self._next.rows += spool.take_rows()
+        self._next.notes += spool.take_notes()
+        self._next.tapes += spool.take_tapes()
+
+    def take_stored(self) -> list[Stored]:
+        """At a helper."""
         with self._lock:
-            segment, key = self._next, self._next.key
-            self._next = Segment(SegmentKey(key.host, key.incarnation, key.number + 1))
-            segment.snapshots = list(self._snapshots.items())
-            segment.snapshot_rounds = self._snapshot_rounds.copy()
-            segment.heard = list(self._heard.values())
+            stored, self._stored = self._stored, []
+        return stored
+
+    def cut(self, rounds: int) -> tuple[list[bytes], bool]:
+        """The frames, and whether they have a checkpoint of every island."""
+        is_checkpoint = self._until_checkpoint <= 0
+        with self._lock:
+            segment, self._next = self._next, Segment(self._next.key.next())
+            self._save(segment, rounds, is_checkpoint)
+            segment.cpu_seconds = sum(self._cpu_s.values())
         if self._rounds >= self._tape_end:
             segment.tapes = []
-        self._rounds = rounds
+        segment.rounds = self._rounds = rounds
+        segment.helped = self._helped
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]
-        segment.rounds, segment.backed_up = rounds, self.backed_up
-        segment.cpu_seconds = sum(self._cpu_s.values()) + time.process_time()
-        self._held.add([log.encode(self._nonce, segment, self._plant_sizes)])
-        if key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:
+        frame = log.encode(self._run, segment, self._plant_sizes)
+        if is_checkpoint:
+            self._until_checkpoint = CHECKPOINT_RATIO * len(frame)
+        self._until_checkpoint -= len(frame)
+        if segment.key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:
             trim_memory()
-        return key
+        frames, self._helpers_frames = [*self._helpers_frames, frame], []
+        return frames, is_checkpoint
 
-    def close(self, rounds: int, end: End, stores: Stores) -> SegmentKey:
-        """The last segment repeats the start and the injected events, in case one is lost."""
-        self._next.injected, self._next.numbered = self._injected, self._numbered
-        self._next.start, self._next.end, self._next.stores = self._start, end, stores
-        self._next.key_seed = self.key_seed
-        return self.cut(rounds)
+    def close(self, rounds: int, end: Ending) -> list[bytes]:
+        """The last frame is a checkpoint, and repeats the start in case that is lost."""
+        self._next.start, self._next.end = self._start, end
+        if end != "released":
+            self._next.key_seed = self.key_seed
+        self._until_checkpoint = 0
+        return self.cut(rounds)[0]
 
-
-def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:
-    """The images that are there. ``nodes`` has each one's island and place."""
-    paths = {name: folder / "state" / name / store.FILE_NAME for name in nodes}
-    return [(*nodes[name], path.read_bytes()) for name, path in paths.items() if path.is_file()]
-
-
-def restore_stores(
-    folder: Path, nodes: dict[str, tuple[int, int]], closing: Segment, last_start: int | None
-) -> int:
-    """Put back the stores that a start has logged at its end, unless this disk has run since.
-
-    Returns the start that last wrote the stores which are here now.
-    """
-    if last_start is not None and last_start > closing.key.incarnation:
-        return last_start
-    names, written = {place: name for name, place in nodes.items()}, []
-    for island, index, image in set(closing.stores) - set(read_stores(folder, nodes)):
-        written.append(name := f"state/{names[island, index]}/{store.FILE_NAME}")
-        folders.make((folder / name).parent, sync=False)
-        folders.replace(folder / name, image, sync=False)
-    folders.sync_all(folder, with_folders(written) if written else [])
-    return closing.key.incarnation
-
-
-def survey(folder: Path, nodes: list[str], last_start: int | None) -> list[Observation]:
-    """What the stores hold at a restart, before any controller has opened one.
-
-    ``last_start`` is the incarnation that last ran on this disk, if one did. Only all the logs
-    together can tell whether the disk is an old one.
-    """
-    seen: list[Observation] = [DiskFound(0, "empty" if last_start is None else "keep")]
-    dates = dict.fromkeys(nodes, 0)
-    for node in nodes:
-        image = RealFile(folder / "state" / node / store.FILE_NAME, folder).read()
-        try:
-            found = store.parse(image)
-        except InputError:
-            continue
-        dates[node] = store.date(*store.last_write(image))
-        if found.setpoint is not None or found.notices or found.damaged:
-            seen.append(StoreFound(0, node, found.setpoint, len(found.notices), found.damaged))
-    if last_start is not None:
-        seen.append(Resumed(last_start, list(dates.values())))
-    return seen
+    def _save(self, segment: Segment, rounds: int, is_checkpoint: bool) -> None:
+        for rows in segment.rows:
+            if rows.node == PLANT:
+                self._states[rows.island].add_rows(rows)
+        for state in self._states.values():
+            changes = state.advance(rounds, self._delivered)
+            segment.saved.append(state.whole() if is_checkpoint else changes)

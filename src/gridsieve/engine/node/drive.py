@@ -5,6 +5,7 @@ write that was synced, and a copy of the store after its first commit. They let 
 a SIGKILL, which loses nothing, into a power loss or a restore from an old backup.
 """
 
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -26,18 +27,18 @@ class Outlet:
         self.file = file
         self.copy: MemoryFile | None = None  # which gets each write too
         self._calls: list[Call] | None = None
-        self._path = ""
+        self.path = ""
         self._descriptor = -1
 
     def defer(self, calls: list[Call]) -> None:
         if isinstance(self.file, RealFile):
-            self._calls, self._path = calls, str(self.file.path)
+            self._calls, self.path = calls, str(self.file.path)
 
     def write(self, offset: int, data: bytes) -> None:
         if self._calls is None:
             self.file.write(offset, data)
         else:
-            self._calls.append((self._path, self._fileno(), offset, data))
+            self._calls.append((self.path, self._fileno(), offset, data))
         if self.copy is not None:
             self.copy.write(offset, data)
 
@@ -45,7 +46,7 @@ class Outlet:
         if self._calls is None:
             self.file.sync()
         else:
-            self._calls.append((self._path, self._fileno(), 0, None))
+            self._calls.append((self.path, self._fileno(), 0, None))
 
     def anchor(self) -> None:
         """Like opening the file, this is left to a commit only if a real disk refused it before."""
@@ -60,7 +61,6 @@ class Outlet:
 class Drive:
     def __init__(self, file: File, synced: File, early: File, label: int = 0) -> None:
         self.file = file
-        self.on_sync: Callable[[int], object] = int  # hears the date of each synced write
         self._label = label
         self._store, self._synced, self._early = Outlet(file), Outlet(synced), Outlet(early)
 
@@ -71,12 +71,9 @@ class Drive:
     @classmethod
     def real(cls, out: Path, node: str, stem: Path, run: str) -> "Drive":
         """The store in ``out/state/NODE``, with the simulator's own files named after ``stem``."""
-        return cls(
-            RealFile(out / "state" / node / store.FILE_NAME, out),
-            RealFile(stem.with_suffix(".synced"), stem),
-            RealFile(stem.with_suffix(".early"), stem),
-            store.label(run, node),
-        )
+        file, synced, early = paths_of(out, node, stem)
+        label = store.label(run, node)
+        return cls(RealFile(file, out), RealFile(synced, stem), RealFile(early, stem), label)
 
     def look(self) -> Found:
         """At its last write. An error of the disk is left for ``mount`` to meet."""
@@ -104,12 +101,16 @@ class Drive:
         for outlet in (self._store, self._synced, self._early):
             outlet.defer(calls)
 
+    def pages_in(self, calls: list[Call]) -> dict[int, bytes]:
+        """What those deferred calls write to the store: by page, without the zeros at its end."""
+        return {
+            offset // store.PAGE: data.rstrip(b"\0")
+            for path, _, offset, data in calls
+            if data is not None and path == self._store.path
+        }
+
     def sync(self, opened: store.Store) -> None:
         """Sync the store, and remember that it was synced."""
-        self.begin_sync(opened)
-        self.end_sync(opened)
-
-    def begin_sync(self, opened: store.Store) -> None:
         opened.sync()
         self._mark(opened)
         if self._store.copy is not None:
@@ -117,20 +118,38 @@ class Drive:
             self._early.write(0, image + bytes(-len(image) % store.PAGE))
             self._store.copy = None
 
-    def end_sync(self, opened: store.Store) -> None:
-        """Once any deferred calls have been made."""
-        self.on_sync(store.date(opened.round, opened.sequence))
-
     def crash(self, disk: str, seed: int) -> None:
         """Leave the store as a ``crash`` event's ``disk`` says. Its controller must be dead."""
+        if disk != "keep":
+            self.file.replace(self._left(self.file.read(), disk, seed))
+
+    def crash_at_once(
+        self, disks: list[tuple[str, int]], draft: Path, note: Callable[[], object]
+    ) -> None:
+        """Each ``crash`` of a real drive in one rename, just after ``note``.
+
+        The next crash may kill the caller at any moment, and should find both done or neither.
+        """
+        lossy = [(disk, seed) for disk, seed in disks if disk != "keep"]
+        image = before = self.file.read() if lossy else b""
+        for disk, seed in lossy:
+            image = self._left(image, disk, seed)
+        if image == before or not isinstance(self.file, RealFile):
+            note()
+            return
+        drafted = RealFile(draft, draft)
+        drafted.replace(image)
+        drafted.close()
+        source, target = os.fspath(draft), os.fspath(self.file.path)
+        note()
+        os.replace(source, target)
+
+    def _left(self, image: bytes, disk: str, seed: int) -> bytes:
         if disk == "unsynced":
-            self.file.replace(_drop_after(self.file.read(), self._synced_sequence()))
-        elif disk == "old":
-            self.file.replace(store.trim(self._early.file.read()))
-        elif disk == "empty":
-            self.file.replace(b"")
-        elif disk == "damaged":
-            self.file.replace(_damage(self.file.read(), Random(seed)))
+            return _drop_after(image, self._synced_sequence())
+        if disk == "old":
+            return store.trim(self._early.file.read())
+        return _damage(image, Random(seed)) if disk == "damaged" else b""
 
     def close(self) -> None:
         for outlet in (self._store, self._synced, self._early):
@@ -141,6 +160,12 @@ class Drive:
 
     def _mark(self, opened: store.Store) -> None:
         self._synced.write(0, opened.sequence.to_bytes(8, "little"))
+
+
+def paths_of(out: Path, node: str, stem: Path) -> tuple[Path, Path, Path]:
+    """Of a real drive: the store, the number of its last synced write, and its early copy."""
+    file = out / "state" / node / store.FILE_NAME
+    return file, stem.with_suffix(".synced"), stem.with_suffix(".early")
 
 
 def _drop_after(image: bytes, sequence: int) -> bytes:

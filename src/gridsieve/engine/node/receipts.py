@@ -55,5 +55,5 @@ class Receipts:
             if drops < 0 or drops != self._drops:  # under 0: not known
                 self._drops, self._listening_since = drops, round + 2
         self._words[0], self._words[1] = round, sent_to
-        self._words[2] = missing if due >= self._listening_since else 0
+        self._words[2] = missing if due >= self._listening_since else i64(0)
         _append(self._ring, self._count, self._view)

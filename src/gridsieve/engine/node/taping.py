@@ -63,6 +63,7 @@ class NodeTape:
         self._stride: i64 = 1
         self._polls: i64 = -1  # the first code for the present moment; -1 between two rounds
         self._stamped: list[tuple[int, bytes]] = []
+        self._longer = BytesWriter()
 
     @classmethod
     def unused(cls) -> NodeTape:
@@ -86,7 +87,8 @@ class NodeTape:
         if stride != self._stride:
             self._put(op.STRIDE + stride - 1, 1)
         is_new, age = sample >= 0 and sample != self._sample, round - sample
-        self._put(op.ROUND + (age if is_new and age < op.NO_NEW_SAMPLE else op.NO_NEW_SAMPLE), 1)
+        none: i64 = op.NO_NEW_SAMPLE
+        self._put(op.ROUND + (min(age, none) if is_new else none), 1)
         if is_new and age >= op.NO_NEW_SAMPLE:
             self.add(tape.operation(op.OLD_SAMPLE, sample))
         self._following, self._sample, self._stride, self._polls = (
@@ -140,11 +142,11 @@ class NodeTape:
         self, datagrams: list[tuple[int, bytes]], frames: list[Frame], tampered: bool
     ) -> list[tuple[int, bytes]]:
         """Of all that is to leave. Frames are stamped in place, and the others are returned."""
-        places, stamped = self._places, self._stamped
+        places, stamped, longer = self._places, self._stamped, self._longer
         if stamped:
             stamped.clear()
         for slot, datagram in datagrams:
-            longer = BytesWriter()
+            longer.truncate(0)
             longer.write(datagram)
             write_f64_le(longer, self._next_stamp(slot))
             stamped.append((slot, longer.getvalue()))

@@ -11,7 +11,7 @@ from mypy_extensions import i64
 from gridsieve._native.disk import DiskThread
 from gridsieve.engine.node.drive import Call, Drive
 from gridsieve.engine.node.taping import NodeTape
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import MachineError
 from gridsieve.faults.weather import rounds_of
 from gridsieve.records import opcodes, store
 
@@ -83,7 +83,6 @@ class Writer:
             return None
         if self._written:
             self._begin_sync()
-            self._drive.end_sync(self._store)
         return self._written
 
     def _is_made(self, setpoint: float, notices: list[bytes]) -> bool:
@@ -91,9 +90,9 @@ class Writer:
         is_made, self._ahead = setpoint == self._ahead and not notices, math.nan
         return is_made and not self._slow and not self._full
 
-    def _failure(self, error: OSError) -> SimulatorError:
+    def _failure(self, error: OSError) -> MachineError:
         path = f"{error.filename}: " if error.filename else ""
-        return SimulatorError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
+        return MachineError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
 
     def _delay_ms(self, round: int) -> float:
         delay_ms = 0.0
@@ -117,7 +116,7 @@ class Writer:
 
     def _begin_sync(self) -> None:
         try:
-            self._drive.begin_sync(self._store)
+            self._drive.sync(self._store)
         except OSError as error:
             raise self._failure(error) from None
 
@@ -186,6 +185,8 @@ class ThreadWriter(Writer):
     ) -> None:
         super().__init__(kit, drive, first)
         self.tape = NodeTape.unused()
+        # It hears of each write as that goes to the disk: its round, and its pages.
+        self.on_write: Callable[[int, dict[int, bytes]], object] | None = None
         self._calls: list[Call] = []
         drive.defer(self._calls)
         self._thread = thread
@@ -225,14 +226,14 @@ class ThreadWriter(Writer):
             return None
         if self._delayed or 0.0 < deadline < self._ended_at:
             return None
-        if self._written:
-            self._drive.end_sync(self._store)
         return self._written
 
     def _start(self, round: int) -> None:
         self._delayed = round < self._due
         if self._written and not self._delayed:
             self._begin_sync()
+        if self.on_write is not None and (pages := self._drive.pages_in(self._calls)):
+            self.on_write(self._store.round, pages)
         self._timer.begin()
         self._thread.start(self._calls)
         self._calls.clear()

@@ -154,18 +154,21 @@ def _add_measured(
 ) -> None:
     """When the events really hit, and the faults that nobody planned."""
     ends = {one.name: info.island_rounds.get(one.name, info.rounds_run) for one in scenario.islands}
+    pairs = zip(ends.items(), surveys, strict=True)
+    whole = {name for (name, end), survey in pairs if end == original.rounds(survey.number)}
     then, numbers = event_numbers(original.scenario), dict[int, int]()
     for survey, now in zip(surveys, event_numbers(scenario), strict=True):
         numbers |= zip(then[survey.number], now, strict=True)
 
     def read(table: str, *columns: str) -> Iterator[tuple[Any, ...]]:
-        """The spans that begin in the replay's rounds."""
+        """The spans that begin in the replay's rounds. A late signal may come after the last."""
         damage: list[Damage] = []
         path, events = original.folder / f"{table}.parquet", original.scenario.events
         for round, until, node, *rest in records(
             path, ["round", "until", "node", *columns], damage, events
         ):
-            if round < (end := ends.get(node.partition("/")[0], 0)):
+            island = node.partition("/")[0]
+            if round < (end := ends.get(island, 0)) or island in whole:
                 yield round, None if until is None or until > end else until, node, *rest
         raise_or_collect(original.folder, damage)
 

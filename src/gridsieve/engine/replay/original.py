@@ -12,12 +12,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from gridsieve import __version__
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.judge import hosts
 from gridsieve.runfolder import manifest, tables, tapes
 from gridsieve.scenario.model import Island
+from gridsieve.system.version import __version__
 
 _BLOCK_ROUNDS = 1024
 

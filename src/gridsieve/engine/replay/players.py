@@ -17,7 +17,6 @@ from gridsieve.commission import keying
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import Frame
 from gridsieve.engine.live.processes.plant_worker import LeftOff
-from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ReplayWriter
 from gridsieve.engine.replay.trace import Trace
@@ -26,6 +25,7 @@ from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
 from gridsieve.records import opcodes, rounding, store, tape
 from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
+from gridsieve.records.saved import image_of, pages_of
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
 from gridsieve.system.rounds import NEVER
@@ -117,7 +117,7 @@ class PlantPlayer(Player):
             case tape.PlantBoot():
                 self._boot(item)
             case tape.Order():
-                self.plant.apply(int(item.rank), item.event)
+                self.plant.apply(item.rank, item.event)
             case tape.PlantRound():
                 self._step(start, item)
 
@@ -184,12 +184,11 @@ class NodePlayer(Player):
         self.unfated: list[tuple[int, bytes]] = []  # from changed code, beyond the tape's names
         self.trace: Trace | None = None
         self._note, self._notes = note, Notes(self._write_note)
-        self._frame = Frame()
+        self._frame, self._is_dead = Frame(), False
         self._sample: Sample | None = None
-        self._last_round = -1
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
-        self._old_disks: dict[Date, bytes] = {}
+        self._lost_from = NEVER  # the round from which its last host may have run unlogged
 
     def forget(self, round: int) -> None:
         self.sent.pop(round, None)
@@ -214,12 +213,12 @@ class NodePlayer(Player):
                 self._writer.polls = []
                 self._node.confirm(item.round, 0.0)
             case tape.Order():
-                self._obey(start, item)
+                self._obey(item)
             case tape.Boot():
-                self._boot(item)
+                self._boot(start, item)
 
     def _write_note(self, line: bytes) -> None:
-        if first_round(line) < self._island.end:
+        if first_round(line) < self._island.end and not self._is_dead:
             self._note(line)
         if self.trace:
             self.trace.note(line)
@@ -243,9 +242,11 @@ class NodePlayer(Player):
             node.receive(self._frame)
         node.end(round)
         self._send(met)
-        self._writer.polls, self._last_round = met.polls[1], round
+        self._writer.polls = met.polls[1]
         late_ms = self._late_ms(start, round)
+        self._is_dead = late_ms is None and round < start.logged  # the kill came before its notes
         node.finish(round, late_ms or 0.0)
+        self._is_dead = False
         if late_ms is not None:
             _extend(self.rows, Rows(0, self.place, round, bytes(self.station.log.rows)), ROW_SIZE)
 
@@ -279,7 +280,7 @@ class NodePlayer(Player):
                     self.trace.datagram("sent", slot, datagram)
             self.trace.add("command", setpoint=node.setpoint)
 
-    def _obey(self, start: Start, order: tape.Order) -> None:
+    def _obey(self, order: tape.Order) -> None:
         kit, event = self.station.kit, order.event
         (island,) = kit.scenario.islands
         subjects = map(island.nodes.index, event.nodes) if event.kind.target == "operator" else ()
@@ -287,21 +288,22 @@ class NodePlayer(Player):
             (event.at, keying.reinstatement(self._island.secret, island, at, event.at, kit.place))
             for at in subjects
         ]
-        known = (index for *key, index in start.liars if key == [order.number, kit.name])
-        number = self._island.renumbered(next(known, order.number))
-        self._node.apply(number, event, signed, int(order.rank))
+        self._node.apply(self._island.renumbered(order.number), event, signed, order.rank)
 
-    def _boot(self, boot: tape.Boot) -> None:
+    def _boot(self, start: Start, boot: tape.Boot) -> None:
         station = self.station
         if station.node is not None:
             self._island.check_programs([station])
             station.end_node()
             self._leave_disk(boot)
-        if boot.found.round > self._last_round and boot.found.setpoint is not None:
-            self._commit_lost(boot.found)
+        if start.first_round and not boot.after_crash:
+            self._put_back(start.stored.get(self.place, []))
+        self._lost_from = NEVER if start.ended else start.logged
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
-        kit = station.kit._replace(far_slots=boot.far_slots)
+        kit = station.kit._replace(
+            far_slots=boot.far_slots, keys=station.kit.keys.salted(boot.salt)
+        )
         self._writer = ReplayWriter(kit, station.drive, boot.first_setpoint, self._note_write)
         self._sample, self.unfated = None, []
         if self.trace:
@@ -317,28 +319,25 @@ class NodePlayer(Player):
         )
 
     def _note_write(self, round: int, count: int) -> None:
-        """Before it is made: keep the store as it is, if a later start may find it so."""
+        """Before it is made: keep the store as it is, since a later start may find it so."""
         self._written, self._before_write = (round, count), self.station.drive.file.read()
-        for date in self._island.survey.old_disks.get(self.place, ()):
-            if date < self._written:
-                self._old_disks.setdefault(date, self._before_write)
 
     def _leave_disk(self, boot: tape.Boot) -> None:
         """As the next start found it. It holds what this code committed, and not the live run."""
         station, found = self.station, boot.found
         date = found.round, found.count
-        if date in self._old_disks and not boot.after_crash:
-            station.drive = Drive.simulated()
-            station.drive.file.replace(self._old_disks.pop(date))
-        elif self._writer.is_out and date < self._written:
+        if self._writer.is_out and date < self._written:
             station.drive.file.replace(self._before_write)
         elif found.synced:
             self._writer.sync()
 
-    def _commit_lost(self, found: tape.Found) -> None:
-        """The last write of rounds that no tape has. Any isolation in it cannot be made again."""
-        assert found.setpoint is not None
-        opened = store.Store(self.station.drive.file)
-        opened.sequence = found.count - 1
-        opened.write(found.round, found.setpoint, [], memory=found.memory)
-        opened.sync()
+    def _put_back(self, stored: list[store.StoredPage]) -> None:
+        """As a new epoch finds the store, with what the live run wrote in rounds that are lost.
+
+        No code can make that again. It displaces no notice that changed code has written.
+        """
+        pages = pages_of(self.station.drive.file.read())
+        for record in (one for one in stored if one.round >= self._lost_from):
+            if record.page < store.SLOTS or record.page not in pages:
+                pages[record.page] = record._replace(sequence=store.count(record.sequence)).encode()
+        self.station.drive.file.replace(image_of(pages))

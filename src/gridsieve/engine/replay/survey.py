@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from gridsieve import plugins
 from gridsieve.engine.replay.original import Original
-from gridsieve.records import opcodes, tape
+from gridsieve.records import tape
 from gridsieve.records.segment import PLANT
 from gridsieve.runfolder import tapes
 from gridsieve.scenario.kinds import KINDS
@@ -25,8 +25,6 @@ class Survey:
     lost: list[tuple[int, int]]  # the spans of rounds in which some part of it has no tape
     # By controller's index, or PLANT: the rounds whose datagrams or samples are read much later.
     awaited: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
-    # By controller: the last writes, by round and count, of the old disks that it came back on.
-    old_disks: dict[int, set[tuple[int, int]]] = field(default_factory=lambda: defaultdict(set))
     plant_boots: list[tape.PlantBoot] = field(default_factory=list)
 
 
@@ -71,19 +69,13 @@ def _of_plant(found: Survey, recorded: tapes.Tape) -> list[Event]:
 
 def _of_node(found: Survey, recorded: tapes.Tape, place: int, neighbors: list[int]) -> list[Event]:
     events, last, has_booted = [], -1, False
-    synced = (-1, -1)  # the rounds in which its last two writes were seen to end
     for _, item in recorded.items(place):
         match item:
             case tape.Round() if has_booted and last < item.round < recorded.head.rounds:
                 last = item.round
                 _note_reads(found, item, neighbors)
-                if opcodes.SYNCED in item.polls[0] or opcodes.SYNCED in item.polls[1]:
-                    synced = synced[1], last
             case tape.Boot():
                 has_booted = True
-                is_old = item.found.round < synced[0] or not item.found.count
-                if is_old and last >= 0 and not item.after_crash:
-                    found.old_disks[place].add((item.found.round, item.found.count))
             case tape.Order() if has_booted:
                 events.append(item.event)
             case tape.Confirmed() if has_booted:

@@ -100,7 +100,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
 def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None) -> Iterator[int]:
     """The same in steps. It yields how many rounds have run: after the start, and after each."""
     part, key = job.parts[number], SegmentKey(number, 0, 0)
-    file = log.Log(job.out, number, 0, sync=False)
+    file = log.Log(job.out, number, sync=False)
     start = Start(engine="virtual", mark=job.mark, files=job.files if number == 0 else {})
     if watcher.stopping():
         file.append(log.encode(job.run, Segment(key, start=start, end="interrupted")))
@@ -151,9 +151,9 @@ def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None)
         if job.sync and (segment.end or time.monotonic() >= sync_due):
             file.sync()
             sync_due = time.monotonic() + _SYNC_S
-        segment = Segment(SegmentKey(number, 0, segment.key.number + 1), end=segment.end)
+        segment = Segment(segment.key.next(), end=segment.end)
         if judge and not segment.end:
-            found = judge.follow(number, 0.0)
+            found = judge.follow()
             segment.observations = [one for one in found if isinstance(one, Thinned)]
     world.close()
 
@@ -190,4 +190,4 @@ def log_failure(job: Job, number: int, words: str) -> None:
         failed_round=rounds,
         end="interrupted",
     )
-    log.Log(job.out, number, 0, sync=False).append(log.encode(job.run, segment))
+    log.Log(job.out, number, sync=False).append(log.encode(job.run, segment))

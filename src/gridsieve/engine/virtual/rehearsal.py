@@ -36,6 +36,7 @@ _MARGIN = 0.8  # on what just passed, as a live run's timing differs
 _SHORT, _LONG = (250, 150), (10_000, 10_000)
 _INJECTED_ROUNDS = 400  # of an injected lie, as the run goes on meanwhile
 _AFTERMATH = 50  # rounds after a lie, in which a mark may still come
+_UNTIL = "rehearsed_until"
 _ALARMS = (SUSPECT, FAULTY, HIJACKED)
 
 _Alarms = dict[tuple[int, int], int]  # by observer and liar, the round of the first
@@ -47,7 +48,7 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
     for part, numbers in zip(split(scenario), event_numbers(scenario), strict=True):
         if _has_stealth(part) and (plugins.specs(part) or faces_a_detector(part)):
             jobs.append((part, numbers, bisect_left(numbers, since)))
-    found: list[dict[int, Lie]] = []
+    found: list[dict[int, Event]] = []
     if jobs:
         with plugins.rehearser(scenario) as helper:
             try:
@@ -59,9 +60,10 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
         _without_sizes(event) if number >= since else event
         for number, event in enumerate(scenario.events)
     ]
-    for (part, _, _), sizes in zip(jobs, found, strict=True):
-        for number, lie in sizes.items():
-            events[number] = _with_size(events[number], part, lie)
+    for number, sized in (item for island in found for item in island.items()):
+        sizes = events[number].options.get("sizes", {}) | sized.options["sizes"]
+        options = events[number].options | {_UNTIL: sized.options[_UNTIL], "sizes": sizes}
+        events[number] = replace(events[number], options=options)
     return replace(scenario, events=events)
 
 
@@ -89,7 +91,8 @@ def _without_sizes(event: Event) -> Event:
     """Those of an earlier run may be for another detector."""
     if event.attack != "stealth":
         return event
-    return replace(event, options={k: v for k, v in event.options.items() if k != "sizes"})
+    kept = {key: one for key, one in event.options.items() if key not in ("sizes", _UNTIL)}
+    return replace(event, options=kept)
 
 
 def _with_size(event: Event, part: Scenario, lie: Lie) -> Event:
@@ -99,11 +102,11 @@ def _with_size(event: Event, part: Scenario, lie: Lie) -> Event:
 
 def _size_all(
     jobs: list[tuple[Scenario, list[int], int]], cores: int | None
-) -> list[dict[int, Lie]]:
+) -> list[dict[int, Event]]:
     return list(workers.each(lambda job: _size_island(*job), jobs, cores))
 
 
-def _size_island(part: Scenario, numbers: list[int], since: int) -> dict[int, Lie]:
+def _size_island(part: Scenario, numbers: list[int], since: int) -> dict[int, Event]:
     """By event's number. Bursts share a size, and each attack is sized beside the earlier ones."""
     if not faces_a_detector(part):
         return {}
@@ -113,15 +116,17 @@ def _size_island(part: Scenario, numbers: list[int], since: int) -> dict[int, Li
         if events[number].attack == "stealth":
             event = _without_sizes(events.pop(number))
             attacks.setdefault(repr(replace(event, at=0, until=None)), {})[number] = event
-    sizes: dict[int, Lie] = {}
+    sized: dict[int, Event] = {}
     for bursts in attacks.values():
-        lie = _size(part, events, bursts)
-        sizes |= dict.fromkeys(bursts, lie)
-        events |= {number: _with_size(event, part, lie) for number, event in bursts.items()}
-    return sizes
+        lie, until = _size(part, events | sized, bursts)
+        for number, event in bursts.items():
+            event = replace(event, options=event.options | {_UNTIL: until})
+            sized[number] = _with_size(event, part, lie)
+    return sized
 
 
-def _size(part: Scenario, others: dict[int, Event], bursts: dict[int, Event]) -> Lie:
+def _size(part: Scenario, others: dict[int, Event], bursts: dict[int, Event]) -> tuple[Lie, int]:
+    """The lie, and the round in which its rehearsal ended."""
     first = next(iter(bursts.values()))
     last = max(event.until or NEVER for event in bursts.values())
     end = min(last + _AFTERMATH, part.rounds)
@@ -136,7 +141,7 @@ def _size(part: Scenario, others: dict[int, Event], bursts: dict[int, Event]) ->
             lie = _greatest(lie, rehearsal.passes)
     if len(failures) == len(distinct):
         raise failures[-1]
-    return lie
+    return lie, spans[-1].stop
 
 
 def _greatest(lie: Lie, passes: Callable[[Lie], bool]) -> Lie:

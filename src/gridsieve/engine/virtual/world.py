@@ -12,8 +12,10 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from mypy_extensions import i64, mypyc_attr
 
+from gridsieve._native import memory
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import Frame
+from gridsieve.engine.node import footprint
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import Writer
@@ -34,6 +36,11 @@ NODES: Final = 1 << 16  # more than an island can have
 PLANT_INDEX: Final = NODES - 1  # in a position, it stands for the user's own plant
 SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones are dropped
 
+_CACHED_NODES: Final = 64  # in a larger island, each node finds its objects gone from the caches
+_FIRST_WALK: Final = 64
+_WALK_ROUNDS: Final = 4096
+_fetch: Final = memory.fetch
+
 
 @final
 class Station:
@@ -51,8 +58,18 @@ class Station:
         self.sample: Sample | None = None
         self.backlog: list[bytes] = []  # what came while its node was paused
         self._announce = announce
+        self._lines = b""  # of the cache, that its node's round uses
+        self._rounds: i64 = 0  # that its node has run
+
+    def prefetch(self) -> None:
+        """Call this before each round of its node. Its vectors need a while to get their size."""
+        self._rounds += 1
+        if self._rounds % _WALK_ROUNDS == _FIRST_WALK:
+            self._lines = footprint.lines_of([self.node, self.ends, self.sample])
+        _fetch(self._lines)
 
     def end_node(self) -> None:
+        self._lines, self._rounds = b"", 0
         if self.node is not None:
             self.node.close()
         self.node = None
@@ -191,6 +208,8 @@ class World(BaseWorld):
             station = stations[index]
             node = station.node
             if node is not None and not station.paused:
+                if count > _CACHED_NODES:
+                    station.prefetch()
                 self.enter(round, index, False)
                 self._step(round, index, station, node)
                 plant.setpoints[index] = node.setpoint
@@ -207,7 +226,8 @@ class World(BaseWorld):
         for slot, box in enumerate(boxes):
             frames[slot] = box
         if node.is_plain() and not station.backlog:
-            station.sample = self.plant.sample(index, station.sample)
+            spare = None if node.keeps_samples() else station.sample
+            station.sample = self.plant.sample(index, spare)
             node.begin(round, station.sample)
             for box in boxes:
                 for datagram in box.first:

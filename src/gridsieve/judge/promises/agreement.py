@@ -219,7 +219,7 @@ class Agreement(Check):
         if worst >= 0:
             self.worst[figure] = finite(worst)
         widened = _widened(chunk, limit), "pu"
-        exceptions = chain(exceptions, self._doubts(chunk))
+        exceptions = chain(exceptions, self._doubts(chunk, judged - widened[0]))
         self.scorecard.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
         tested = assumptions.inside(chunk, self.promise) & (
@@ -227,9 +227,9 @@ class Agreement(Check):
         )
         self.scorecard.exercised |= bool((tested & (judged >= 0))[chunk.new].any())
 
-    def _doubts(self, chunk: Chunk) -> Exceptions:
+    def _doubts(self, chunk: Chunk, excess: Array) -> Exceptions:
         yield SLOW_WAY, self._steering.held_up
-        yield UNTOLD_LOAD, chunk.loads.unsure
+        yield UNTOLD_LOAD, excess <= 2 * chunk.loads.untold[:, None]
         # A steady load matters only if it may be the overload that would have been an excuse.
         limits = self.setting.case.settings.limits.voltage
         pressed = (near_a_limit(chunk.bus_voltage, limits) & ~chunk.sections.dead).any(axis=1)
@@ -283,7 +283,7 @@ def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:
         applies = np.zeros_like(wrong)
         for flow in sections:
             applies[flow.rows] |= getattr(flow, name)[:, None] & flow.buses[:, : wrong.shape[1]]
-        yield name, applies
+        yield name, applies & ~chunk.blamed[:, None]
 
 
 def _widened(chunk: Chunk, limit: Array | float) -> Array:

@@ -19,6 +19,7 @@ from gridsieve.judge.terms import (
     SUSPECT,
     TIMELY,
     TRUSTED,
+    UNTOLD_LOAD,
     VERDICT_NAMES,
     Array,
 )
@@ -127,7 +128,6 @@ class Stale(Check):
         inside, silent = self.setting.inside_for_alarms[chunk.stretch][:, None], chunk.silence > 0
         # An altered message is a true ground, unless none has come.
         alarms &= ~windows.lately(_tapped(chunk), QUIET) | (inside & silent)
-        self.false_alarms += int((alarms & inside & chunk.healthy[:, graph.observer]).sum())
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
@@ -138,15 +138,19 @@ class Stale(Check):
         # With no attack, broken sensor or moving load about, nothing else can be the cause. And
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
         clean = ~windows.lately(attacked, QUIET) & timeline.sound[chunk.stretch].all(axis=1)
-        clean &= chunk.started & (chunk.loads.stir <= CALM) & ~chunk.loads.unsure
+        clean &= chunk.started & (chunk.loads.stir <= CALM)
         faulty = blamed == FAULTY
         groundless = clean[:, None] | faulty | (inside & silent)
-        # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
-        # that says so may arrive after they have returned.
-        beset = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
+        # Outside the assumptions, far ends or fellow watchers can make a node doubt its own sensor,
+        # and its message that says so may arrive after they have returned.
+        beset = ~inside & self._contradicted(chunk)
         says_so = chunk.present & (chunk.status != OK)  # another status may hide `sensor_fault`
         misled = windows.lately(beset, TIMELY) & windows.lately(says_so, NOTICE)
-        exceptions = [("misled", misled[:, graph.subject] & faulty & ~silent & ~clean[:, None])]
+        misled = misled[:, graph.subject] & faulty & ~silent & ~clean[:, None]
+        counted = alarms & inside & ~misled & chunk.healthy[:, graph.observer]
+        self.false_alarms += int(counted.sum())
+        stirred = chunk.loads.unsure[:, None] & ~faulty & ~(inside & silent & alarms)
+        exceptions = [("misled", misled), (UNTOLD_LOAD, stirred)]
         # A real network is late by a few rounds now and then, and nothing records that.
         rough = timeline.rough[chunk.stretch] | self.setting.between_hosts
         late = windows.lately(rough | ~chunk.present[:, graph.subject], NOTICE)
@@ -168,6 +172,15 @@ class Stale(Check):
         self.scorecard.sweep(
             chunk, "switching is not blamed", false & switched, describe_switching, exceptions
         )
+
+    def _contradicted(self, chunk: Chunk) -> Array:
+        """By node: a far end is compromised, or two fellow watchers may show false contacts."""
+        grid, timeline = self.setting.grid, self.timeline
+        found: Array = ~timeline.sound[chunk.stretch] @ grid.far_ends > 0
+        false = timeline.miscounts[chunk.stretch] | timeline.slanders[chunk.stretch]
+        if false.any():  # a reading outlasts its lie
+            found |= windows.lately(false, QUIET) @ grid.fellow_watchers > 1
+        return found
 
     def _innocent(self, chunk: Chunk) -> Array:
         """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.

@@ -11,6 +11,8 @@ from gridsieve.scenario.model import Island
 
 __all__ = ["CustomPlant", "Inputs", "Outputs", "Setup"]
 
+MOST_SNAPSHOT = 1 << 20  # bytes, as each segment of a log has one
+
 
 class Setup(NamedTuple):
     island: Island  # as the scenario states it
@@ -72,3 +74,6 @@ class CustomPlant:
     def restore(self, snapshot: bytes) -> None:
         """Carry on from an earlier instance's snapshot. This comes before the first step."""
         raise NotImplementedError(f"{type(self).__name__} has snapshot, and no restore method")
+
+    def close(self) -> None:
+        """No step will follow. A run that fails, or whose machine does, may not call it."""

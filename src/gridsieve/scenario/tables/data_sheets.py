@@ -10,9 +10,9 @@ _MILLISECONDS = Unit("ms", "time", 0.001), ("s", "us", "μs")
 _HERTZ = Unit("hz", "frequency"), ("khz",)
 _FRACTIONS = (
     *("droop", "droop_error", "voltage_noise", "current_noise", "voltage_error", "current_error"),
-    *("initial_soc", "round_trip_efficiency", "shed_below"),
+    *("initial_soc", "round_trip_efficiency", "shed_below", "trip_above"),
 )
-_TIMES = ("lag_ms", "droop_filter_ms", "shed_after_ms", "reconnect_after_ms")
+_TIMES = ("lag_ms", "droop_filter_ms", "shed_after_ms", "reconnect_after_ms", "trip_after_ms")
 
 # By key: its unit, and others that its heading may have in place of that.
 OF_BUSES: dict[str, tuple[Unit, tuple[str, ...]]] = {
@@ -22,15 +22,22 @@ OF_BUSES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     "resolution_v": (Unit("v", "voltage"), ("mv",)),
     "resolution_a": (Unit("a", "current"), ("ma",)),
     "capacity_kwh": (Unit("kwh", "energy"), ("wh", "mwh")),
+    "ramp_kw_per_s": (Unit("kw/s", "power/time"), ("kw/s", "kw/min", "mw/s", "mw/min")),
     "capacitance_mf": (Unit("mf", "capacitance", 1e-3), ("f", "uf", "μf")),
 }
 OF_LINES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     "inductance_uh": (Unit("uh", "inductance", 1e-6), ("h", "mh", "μh")),
     "uh_per_km": (Unit("uh/km", "inductance/length", 1e-6), ("uh/km", "μh/km", "mh/km")),
+    "max_a": (Unit("a", "current"), ("ka",)),
+    "trip_after_ms": _MILLISECONDS,
 }
-_STEMS = {"uh_per_km": "inductance"}
+_STEMS = {"uh_per_km": "inductance", "ramp_kw_per_s": "ramp"}
 UNITS = {key: unit for key, (unit, _) in (OF_BUSES | OF_LINES).items()}
-SIZES = ("capacity_kwh", "capacitance_mf")  # of several things at one bus, these add up
+SIZES = (
+    "capacity_kwh",
+    "capacitance_mf",
+    "ramp_kw_per_s",
+)  # of several things at one bus, these add up
 
 
 def headings(keys: dict[str, tuple[Unit, tuple[str, ...]]]) -> dict[str, tuple[str, ...]]:

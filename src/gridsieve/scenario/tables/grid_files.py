@@ -344,6 +344,10 @@ def _line(sheet: Sheet, spelled: Callable[[str], str], row: int) -> Line:
     start, end = _ends(sheet, row, spelled)
     known = {key: value / (cables or 1) for key, value in one_cable.items() if value is not None}
     line = {key: float(f"{value:.15g}") for key, value in known.items()}
+    if max_a := sheet.number(row, "max_a"):  # a 0 means that it has no relay
+        line["max_a"] = max_a * (cables or 1)
+        if (after_ms := sheet.number(row, "trip_after_ms")) is not None:
+            line["trip_after_ms"] = after_ms
     return place.convert({"from": start, "to": end, **line}, Line)
 
 

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 Quantity = Literal[
     "power", "energy", "current", "fraction", "time", "length", "resistance", "resistance/length",
     "capacitance", "inductance", "inductance/length", "voltage", "frequency", "other", "unknown",
+    "power/time",
 ]  # fmt: skip
 
 
@@ -64,6 +65,7 @@ _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each tak
 _RATIOS: dict[tuple[Quantity, Quantity], tuple[Quantity, float]] = {
     ("power", "power"): ("fraction", 1),
     ("energy", "time"): ("power", 3600),
+    ("power", "time"): ("power/time", 1),
     ("resistance", "length"): ("resistance/length", 1),
     ("inductance", "length"): ("inductance/length", 1),
 }
@@ -81,6 +83,7 @@ _INDUCTANCES = ("inductance", "inductance/length")
 _COULD_BE = {
     "time": ("time",),
     "length": ("length",),
+    "power/time": ("power/time",),
     "capacitance": ("capacitance",),
     **dict.fromkeys(_INDUCTANCES, _INDUCTANCES),
     **dict.fromkeys(_RESISTANCES[:2], _RESISTANCES),

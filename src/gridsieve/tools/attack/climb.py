@@ -40,7 +40,7 @@ class Result(NamedTuple):
     @property
     def inside(self) -> bool:
         """Whether the liars left no assumption that they were to keep."""
-        waived = ["minority"] if self.any_number else []
+        waived = ["minority", "watchers"] if self.any_number else []
         return set(self.trial.outside) <= {*self.peace.outside, *waived}
 
     @property

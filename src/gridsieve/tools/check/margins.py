@@ -15,8 +15,9 @@ from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario import sheets
 from gridsieve.scenario.limits import OPEN_ENDED_ROUNDS
 from gridsieve.scenario.model import Event, Island, Limits, Scenario, SensorSheet, Series
+from gridsieve.scenario.protection import Relay, relays
 from gridsieve.scenario.schedule import Schedule
-from gridsieve.tools.check.result import Level, Operation, Stage
+from gridsieve.tools.check.result import Level, Operation, Overcurrent, Stage
 
 
 class Margins(NamedTuple):
@@ -26,6 +27,7 @@ class Margins(NamedTuple):
     turns: list[Stage]  # the first, and each whose `standing` differs from the one before
     trying: list[Stage]  # the hardest for the controllers
     most_kw: list[float]  # by line: the most current that it surely carries
+    overcurrents: list[Overcurrent]
 
 
 def standing(stage: Stage) -> str:
@@ -110,6 +112,15 @@ def _blur(
     return np.asarray(abs(factors) @ (rating * errors))
 
 
+def _steady_kw(relay: Relay, circuit: Circuit) -> float:
+    """Its current, at nominal voltage."""
+    at = relay.watches
+    if not relay.lines:
+        return abs(circuit.share[at] * circuit.rating[at])
+    drop = circuit.voltage[circuit.line_start[at]] - circuit.voltage[circuit.line_end[at]]
+    return abs(drop * circuit.conductance[at])
+
+
 def survey(part: Scenario) -> Margins:
     """Go through every round in which a load, a limit or a line of one island changes."""
     (island,) = part.islands
@@ -119,7 +130,14 @@ def survey(part: Scenario) -> Margins:
     greatest: dict[str, tuple[float, Stage]] = {}
     starts, ends = np.array(line_ends(island), np.intp).reshape(-1, 2).T
     most_kw, blur = np.zeros(len(island.lines)), None
+    guards, over = relays(island), dict[str, Overcurrent]()
     for stage, state in _every_stage(part):
+        for relay in guards if stage.steady else ():
+            amperes = 1000 * _steady_kw(relay, state.circuit) / island.volts
+            if amperes > relay.setting_a and relay.name not in over:
+                over[relay.name] = Overcurrent(
+                    part=relay.name, round=stage.round, amperes=amperes, limit_a=relay.setting_a
+                )
         if stage.round in marked:
             kept[stage.round] = stage
         if not turns or standing(stage) != standing(turns[-1]):
@@ -136,7 +154,8 @@ def survey(part: Scenario) -> Margins:
     kept |= {stage.round: stage for _, stage in greatest.values()}
     hard = (greatest[name][1] for name in ("share", "held", "hot") if name in greatest)
     trying = {stage.round: stage for stage in (turns[0], *hard)}
-    return Margins([kept[at] for at in sorted(kept)], turns, [*trying.values()], most_kw.tolist())
+    listed = [kept[at] for at in sorted(kept)]
+    return Margins(listed, turns, [*trying.values()], most_kw.tolist(), [*over.values()])
 
 
 def stages(

@@ -83,6 +83,15 @@ class Opening(Struct, kw_only=True):
     poorly_seen: list[tuple[str, str, int]]
 
 
+class Overcurrent(Struct, kw_only=True):
+    """The first round in which equal shares would take a relay above its setting."""
+
+    part: str
+    round: int
+    amperes: float
+    limit_a: float
+
+
 class ForeseenDeparture(Struct, kw_only=True):
     """Rounds in which the island is outside what some promises, or parts of them, assume."""
 
@@ -168,6 +177,7 @@ class IslandAnalysis(Struct, kw_only=True):
     unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]  # the first, those that events begin, and those with an extreme
     openings: list[Opening] = []
+    overcurrents: list[Overcurrent] = []
     departures: list[ForeseenDeparture]
     stopped: list[str]  # nodes that events crash or pause, so that the island is not whole
     quiet_rounds: int  # the only ones in which `agreement` is due

@@ -56,7 +56,7 @@ def _frozen(part: Scenario, round: int) -> Scenario:
         at = column[node := f"{island.name}/{bus.name}"]
         power, current, resistance = (float(kw[0, at]) for kw in now[:3])
         ohm = island.volts * kw_per_amp / resistance if resistance else None
-        endless = replace(bus, capacity_kwh=None, shed_below=None)
+        endless = replace(bus, capacity_kwh=None, shed_below=None, trip_above=None)
         buses.append(
             replace(
                 endless, load_kw=power, load_a=current / kw_per_amp, load_ohm=ohm, generation_kw=0.0

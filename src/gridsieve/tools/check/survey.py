@@ -99,7 +99,7 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
     at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
     longest = int(span.hops(links).max())
     hops = None if longest == span.NO_PATH else longest
-    stages, turns, trying, most_kw = margins.survey(settings)
+    stages, turns, trying, most_kw, overcurrents = margins.survey(settings)
     setting, f = foreseen(settings), settings.control.f
     robust = is_robust(island, f)
     found = IslandAnalysis(
@@ -125,6 +125,7 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
         unchecked=margins.unchecked(island),
         stages=stages,
         openings=openings.survey(settings),
+        overcurrents=overcurrents,
         departures=departures(setting, turns),
         stopped=stopped(setting),
         quiet_rounds=quiet_rounds(setting),

@@ -266,6 +266,11 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         yield from _opening(opening, f)
     if len(island.openings) > SHOWN:
         yield f"It splits in {_count(len(island.openings) - SHOWN, 'more way')}; --json has all."
+    for over in island.overcurrents[:SHOWN]:
+        yield (
+            f"In round {over.round}, equal shares put {over.amperes:,.1f} A through {over.part}, "
+            f"which TRIPS above {over.limit_a:,.1f} A."
+        )
     if trouble := _trouble(island):
         yield trouble
     for left in _unforeseen(island)[:1]:

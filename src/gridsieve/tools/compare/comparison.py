@@ -15,6 +15,7 @@ from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import PROMISES, Harm, Verdict
 from gridsieve.records.mark import Mark, difference
 from gridsieve.runfolder import manifest
+from gridsieve.runner.deputy import beside_threads
 from gridsieve.scenario import Scenario
 from gridsieve.system import folders, temporary
 from gridsieve.system.workers import each
@@ -95,6 +96,7 @@ class Comparison(Struct, kw_only=True):
         return lines
 
 
+@beside_threads
 def compare(
     first: api.Source | api.Run,
     second: str | Path | api.Run | None = None,
@@ -102,6 +104,7 @@ def compare(
     out: str | Path | None = None,
     workers: int | None = None,
 ) -> Comparison:
+    """Compare two runs, or a scenario or a run with the same seed less its attacks."""
     runs = [_opened(run, workers) for run in (first, second) if _is_run(run)]
     if second is not None and len(runs) < 2:
         wrong = second if _is_run(first) else first
@@ -282,6 +285,7 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
             "outside the limits": f"{unsafe_s:.2f} s{summed}, {incidents}"
             if unsafe_s is not None
             else _UNJUDGED,
+            **({"trips": ", ".join(one.part for one in verdict.trips)} if verdict.trips else {}),
             "energy not served": words.kwh(unserved_kwh(verdict)),
             "liars isolated": f"{count.isolated} of {count.liars}{count.in_hijacks}",
             "false alarms": str(verdict.false_alarms),

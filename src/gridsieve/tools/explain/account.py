@@ -1,29 +1,31 @@
 """The whole account of one node, as data and as text."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec import Struct
 
 from gridsieve import plugins
 from gridsieve.control.neighbor import RECALLING, SYNCING
+from gridsieve.engine.live import operator
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.gathering.history import History
-from gridsieve.gathering.outlines import Outlines
 from gridsieve.judge.words import ISOLATION
 from gridsieve.legacy.folders import is_format_1
-from gridsieve.records import log
+from gridsieve.records.agenda import Agenda
+from gridsieve.records.mirror import read_ledger
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.damage import Damage
 from gridsieve.runfolder.names import SCENARIO
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Event, Island
 from gridsieve.scenario.place import Place
 from gridsieve.system import folders
 from gridsieve.tools.archive import Archive, ArchivedHit, Change, IslandArchive
 from gridsieve.tools.explain.audit import Audit, AuditedIsolation, Charges, Reinstatement
+from gridsieve.tools.explain.converter import at_the_end
 from gridsieve.tools.explain.grounds import grounds
 
 _LIMITS = (
@@ -34,6 +36,7 @@ _LIMITS = (
 _LOAD_STEPS = 5  # more are only counted
 _DOUBTS = 4  # reasons to give the grounds for
 
+_RUNNING = "the run is still going on, and has no tables until it ends"
 _DAMAGED = "The folder is damaged, so this account is inconclusive:"
 
 
@@ -94,35 +97,41 @@ class Explanation(Struct, kw_only=True):
         return 1 if self.problems else 3 if self.unfinished or self.damaged else 0
 
 
-def explain(
-    folder: Path | str, node: str, sent_stores: Mapping[str, bytes] | None = None
-) -> Explanation:
+def explain(folder: Path | str, node: str) -> Explanation:
     """The account of one node. While a run goes on, it is what the stores hold so far."""
     folder = Path(folder)
+    is_sealed = (folder / manifest.FILE_NAME).exists()
+    if not is_sealed and (files := operator.excerpt(folder, node)) is not None:
+        with TemporaryDirectory() as scratch:
+            for name, content in files.items():
+                Path(scratch, name).parent.mkdir(parents=True, exist_ok=True)
+                Path(scratch, name).write_bytes(content)
+            return _explain(Path(scratch), node, True, running=folder)
     if _is_unfinished(folder):
-        with suppress(FileNotFoundError):  # the run may end at any moment, and its logs then go
-            so_far = _explain(folder, node, True, sent_stores or {})
+        with suppress(FileNotFoundError):  # its tables may be done at any moment, and its logs go
+            so_far = _explain(folder, node, True)
             if _is_unfinished(folder):
                 return so_far
-    return _explain(folder, node, _is_unfinished(folder), sent_stores or {})
+    return _explain(folder, node, _is_unfinished(folder))
 
 
-def _explain(
-    folder: Path, node: str, unfinished: bool, sent_stores: Mapping[str, bytes]
-) -> Explanation:
-    flaws = manifest.damage(folder) if folder.is_dir() else []
+def _explain(folder: Path, node: str, unfinished: bool, running: Path | None = None) -> Explanation:
+    """The folder may be an excerpt of one in which a run is ``running``."""
+    flaws = manifest.damage(folder) if folder.is_dir() and not running else []
     archive = _open(folder, flaws)
     homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
     if node not in homes:
         if any(node in island.points for island in archive.scenario.islands):
-            raise Place(str(folder)).error(f"{node} is a bus without a converter: no node is there")
-        raise Place(str(folder)).unknown("node", node, homes)
+            raise Place(str(running or folder)).error(
+                f"{node} is a bus without a converter: no node is there"
+            )
+        raise Place(str(running or folder)).unknown("node", node, homes)
     archived = archive.island(homes[node])
     if unfinished:
-        history = History(Outlines.of(log.index([folder]).values()))
-        archived = _scheduled(archived, history.as_run(archive.scenario))
-        archived.sent_stores = sent_stores
-    note = next(map(str, flaws), "the run has only just ended") if unfinished else None
+        agenda = Agenda.of(archive.scenario.events, read_ledger(folder).orders.values())
+        archived = _scheduled(archived, agenda.events)
+    words = _RUNNING if running else "the run has only just ended"
+    note = next(map(str, flaws), words) if unfinished else None
     island = archived.island
     names = island.nodes
     subject = names.index(node)
@@ -150,11 +159,12 @@ def _explain(
     events = archived.hits.get(node, [])
     blind = bool(archived.problems)  # a table that the account rests on is damaged
     intact = not (charges.problems or charges.unseen or blind)
-    away = [
-        name for name in views if not (name in sent_stores or (folder / "state" / name).exists())
-    ]
+    away = [name for name in views if not (running or (folder / "state" / name).exists())]
     sections = (
-        _so_far(node, charges, note, away) if note else _headline(node, charges, len(views), blind),
+        _so_far(node, charges, note, away)
+        if note
+        else _headline(node, charges, len(views), blind, island),
+        at_the_end(archived, node) if reported and not (unfinished or flaws) else (),
         *map(_isolation, charges.isolations),
         charges.orders(node),
         *map(_doubt, doubts),
@@ -199,10 +209,10 @@ def _is_unfinished(folder: Path) -> bool:
     )
 
 
-def _scheduled(archived: IslandArchive, scenario: Scenario) -> IslandArchive:
+def _scheduled(archived: IslandArchive, events: list[Event]) -> IslandArchive:
     """Without tables, the scenario and its injected events say what hits each node."""
     hits: dict[str, list[ArchivedHit]] = defaultdict(list)
-    for number, event in sorted(enumerate(scenario.events), key=lambda each: each[1].at):
+    for number, event in sorted(enumerate(events), key=lambda each: each[1].at):
         for node in event.nodes:
             hits[node].append(ArchivedHit.scheduled(number, event))
     return replace(archived, hits=hits, unlisted={}, groups=defaultdict(list), problems=[])
@@ -238,20 +248,23 @@ def _so_far(node: str, charges: Charges, note: str, away: list[str]) -> Iterator
         yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
     if unknown := [name for name in away if name not in observers]:
         yield (
-            f"The stores of its neighbors {', '.join(unknown)} are on other hosts until the run "
-            "ends, so this does not show whether they have isolated it."
+            f"The stores of its neighbors {', '.join(unknown)} are on other hosts, "
+            "so this does not show whether they have isolated it."
         )
 
 
-def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Iterator[str]:
+def _headline(
+    node: str, charges: Charges, neighbors: int, damaged: bool, island: Island
+) -> Iterator[str]:
     counted = [each for each in charges.isolations if not each.hijacked_observer]
     rounds = [each.round for each in counted if each.round is not None]
     observers = {each.observer for each in counted if each.round is not None}
     slanderers = {each.observer for each in charges.isolations if each.hijacked_observer}
     if rounds:
+        stays = f" {ISOLATION}" if island.trip_isolated_after_ms is None else ""
         yield (
             f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
-            f"first in round {min(rounds)}. {ISOLATION}"
+            f"first in round {min(rounds)}.{stays}"
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."

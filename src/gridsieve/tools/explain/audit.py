@@ -241,6 +241,8 @@ class Audit:
         )
         wiped = self._wiped(observer, since)
         loss = wiped or self._not_in_folder(observer, since)
+        if not (loss or rows) and self._is_unlogged(observer, when):
+            loss = "The observer's host failed before that round was logged, and took the record."
         known = accusation.since if accusation else when
         unheard = any(known < round <= when for round in self._reinstated(subject))
         # A killed run's last reports can be of rounds whose events the log did not get to list.
@@ -346,6 +348,11 @@ class Audit:
             return "The record is in no store of the observer's that this folder has."
         return None
 
+    def _is_unlogged(self, node: int, round: int) -> bool:
+        """Whether a node's log broke off before this round, and it restarted from that log."""
+        down = (hit for hit in self._hits(node) if (hit.event, hit.do) == (MEASURED, "crash"))
+        return any(hit.until is not None and hit.round <= round < hit.until for hit in down)
+
     def _lost_from(self, node: int) -> int | None:
         """The round from which to the end the logs have nothing of a node."""
         lost = (hit for hit in self._hits(node) if (hit.event, hit.do) == (MEASURED, "crash"))
@@ -374,8 +381,7 @@ class Audit:
         path = self._archived.folder / "state" / name / store.FILE_NAME
         self._written[node] = {}
         try:
-            sent = self._archived.sent_stores.get(name, b"")
-            image = path.read_bytes() if path.exists() else sent
+            image = path.read_bytes() if path.exists() else b""
             contents = store.parse(image)
         except (InputError, OSError) as error:
             return StoredRecords({}, [], [f"The store of {name} cannot be read: {error}."])

@@ -16,6 +16,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
 from gridsieve.plant.dynamic import DynamicModel
 from gridsieve.plant.grid import Plant
+from gridsieve.plant.protection import DISCONNECT
 from gridsieve.plant.static import StaticModel
 from gridsieve.records.rounding import STEP, nearest
 from gridsieve.runfolder import tables
@@ -119,6 +120,9 @@ class _Replay:
                     schedule.narrow(at, *(float(chunk.equipment[x][new][row, at]) for x in _LIMITS))
                 for at, column in self._relays.items():
                     schedule.shed(at, bool(chunk.equipment["shed"][new][row, column] > 0))
+                for at, relay in enumerate(chunk.setting.grid.relays):
+                    if relay.is_cut_out and chunk.protection["tripped_round"][new][row, at] >= 0:
+                        setpoints[relay.watches] = DISCONNECT - (chunk.start + row + 1)
             plant.step(chunk.start + row)
             found[row] = np.frombuffer(b"".join(buffers))
         in_step = np.logical_and.accumulate(ran & self._in_step)[:, None]

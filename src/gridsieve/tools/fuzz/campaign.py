@@ -17,7 +17,7 @@ from gridsieve.scenario.model import Control, Scenario
 from gridsieve.system import folders
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
-from gridsieve.tools.fuzz.hardware import add_hardware
+from gridsieve.tools.fuzz.hardware import add_hardware, add_protection
 from gridsieve.tools.fuzz.shrink import shrink
 from gridsieve.tools.fuzz.splits import add_splits
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, exit_code, keep
@@ -34,6 +34,7 @@ class _Draw(Struct, frozen=True):
     hardware: bool
     channels: bool
     splits: bool
+    protection: bool
 
 
 class FailedCase(Struct, kw_only=True):
@@ -77,6 +78,7 @@ def run(
     hardware: bool = False,
     channels: bool = False,
     splits: bool = False,
+    protection: bool = False,
 ) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
@@ -86,7 +88,7 @@ def run(
         probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
         load_plug_ins(probe)
         policy = probe.control.policy
-    draw = _Draw(policy, wide, hardware, channels, splits)
+    draw = _Draw(policy, wide, hardware, channels, splits, protection)
     command = _command(sources, draw) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
         outcome, failed = _try_all(sources, draw, workers, progress)
@@ -141,7 +143,8 @@ def _scenario(draw: _Draw, source: Source) -> Scenario:
         policy = draw.policy or Control().policy
         drawn = (generate_wide if draw.wide else generate)(source, policy, draw.channels)
         drawn = add_splits(drawn) if draw.splits else drawn
-        return add_hardware(drawn) if draw.hardware else drawn
+        drawn = add_hardware(drawn) if draw.hardware else drawn
+        return add_protection(drawn) if draw.protection else drawn
     scenario = scenarios.load(source, policy=draw.policy)
     precheck(scenario, str(source), plug_ins=True)
     return scenario

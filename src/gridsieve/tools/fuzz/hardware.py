@@ -8,7 +8,7 @@ from random import Random
 from gridsieve.scenario import dynamics
 from gridsieve.scenario.equipment import round_hours
 from gridsieve.scenario.generate import nominal_kw, rounded
-from gridsieve.scenario.model import Island, OwnSensors, Scenario
+from gridsieve.scenario.model import Event, Island, OwnSensors, Scenario
 
 
 def add_hardware(scenario: Scenario) -> Scenario:
@@ -81,3 +81,26 @@ def _relays(scenario: Scenario, island: Island, random: Random) -> None:
         bus.shed_below = random.choice((0.8, 0.9, 0.95, 0.98))
         bus.shed_after_ms = scenario.round_ms * random.choice((0, 3, 10, 30))
         bus.reconnect_after_ms = scenario.round_ms * random.choice((50, 500, 5000))
+
+
+def add_protection(scenario: Scenario) -> Scenario:
+    """Relays, cut-outs and ramps. Some relays are too tight for an ordinary day."""
+    random, (island,) = Random(f"fuzz/{scenario.seed}/protection"), scenario.islands
+    times = [scenario.round_ms * rounds for rounds in (1, 10, 10, 30, 30, 300)]
+    for bus in random.sample(island.converters, random.randint(1, len(island.converters))):
+        bus.trip_above, bus.trip_after_ms = random.choice((1.1, 1.2, 1.4)), random.choice(times)
+    for bus in random.sample(island.converters, len(island.converters) // random.choice((3, 9))):
+        rise = random.choice((0.001, 0.005, 0.02))  # of its share, in a round
+        bus.ramp_kw_per_s = rounded(rise * (bus.rating_kw or 0.0) * 1000 / scenario.round_ms)
+    rated_a = 1000 * max(island.base_kw) / island.volts
+    for line in random.sample(island.lines, min(random.choice((0, 1, 4)), len(island.lines))):
+        line.max_a = rounded(rated_a * random.choice((0.2, 0.5, 1.0, 2.0)))
+        line.trip_after_ms = random.choice(times)
+    guarded = [f"{island.name}/{bus.name}" for bus in island.converters if bus.trip_above]
+    if random.random() < 0.5:
+        scenario.events.append(
+            Event(at=random.randrange(scenario.rounds), do="restore", nodes=guarded)
+        )
+    if random.random() < 0.5:
+        island.trip_isolated_after_ms = scenario.round_ms * random.choice((0, 2, 20))
+    return scenario

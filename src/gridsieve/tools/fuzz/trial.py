@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from gridsieve.errors import SimulatorError
+from gridsieve.judge.promises.safe import NO_TRIP
 from gridsieve.judge.verdict import PROMISES, Status, Verdict
 from gridsieve.scenario import attachments, dumps
 from gridsieve.scenario.model import Scenario
@@ -118,8 +119,8 @@ def _broken(verdict: Verdict) -> Iterator[Failure]:
                 f"safe: a {each.what} outside its limits, with no cause", words, each.round
             )
     for promise, finding in verdict.findings.items():
-        if promise != "safe" or not unsafe:
-            for found in finding.violations:
+        for found in finding.violations:
+            if promise != "safe" or not unsafe or found.clause == NO_TRIP:
                 words = f"{found.node or found.island}: {found.words}"
                 yield Failure(f"{promise}: {found.clause}", words, found.round)
 

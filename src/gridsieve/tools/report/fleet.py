@@ -71,6 +71,7 @@ def standing(
         counted(island.false_alarms, "false alarm"): island.false_alarms,
         f"{counted(count.uncaught, 'liar')} not isolated": count.uncaught,
         f"{counted(count.out_of_reach, 'liar')} out of reach": count.out_of_reach,
+        "a trip": bool(island.trips),
         "a dead section": any(one.dead for split in island.splits for one in split.sections),
         "passed a limit": island.harm.unsafe_rounds,
         "off the common share": any(one.off_share_hours for one in converters),

@@ -117,7 +117,7 @@ class Timelines:
         healthy, honest = chunk.healthy[new], chunk.honest[new]
         groups = dict(zip(HEALTH, (healthy, honest & ~healthy, ~honest), strict=False))
         ends, highest = np.stack(chunk.extremes("voltage")), self._limits["voltage"][1]
-        voltage = list(wiring.without_dead(ends, chunk.sections.dead, highest)[:, new])
+        voltage = list(wiring.without_dead(ends, chunk.switched_off, highest)[:, new])
         share, size = [ends[new] for ends in chunk.extremes("share")], self._graph.size
         self._take("voltage", start, [ends[:, :size] for ends in voltage], groups)
         carries = chunk.setting.grid.is_converter

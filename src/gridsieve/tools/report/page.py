@@ -263,6 +263,7 @@ def _render(
         incidents=summary.gravest_incidents(verdict),
         balance=summary.balance,
         split_words=words.split,
+        trip_words=words.trip,
         dead_words=words.dead,
         left_out=summary.left_out(verdict),
         rounds_covered=summary.rounds_covered,

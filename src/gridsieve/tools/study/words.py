@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 
+from gridsieve.judge.words import kwh
 from gridsieve.scenario.tables.cells import listed
 from gridsieve.tools.charts import pages
 from gridsieve.tools.grammar import counted
@@ -69,6 +70,8 @@ def _effect(harm: AddedHarm, seconds: float) -> str:
     ):
         if round(lasting, 1):
             effects.append(f"{what} for {lasting:.1f} of {seconds:g} seconds")
+    if round(harm.unserved_kwh, 4) > 0:
+        effects.append(f"{kwh(harm.unserved_kwh)} of load are lost")
     return "; ".join(effects)
 
 

@@ -3,6 +3,7 @@
 import os
 import shlex
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow as pa
@@ -70,7 +71,9 @@ def export(
                 write_table(Archive(run.folder), name, parts)
 
     identity = read_text(folder / IDENTITY)
-    with whole_or_none(out / "source.json", identity, ["tmp*", *(path.name for path in written)]):
+    drafts = ["tmp*", *(path.name for path in written)]
+    swept = plugins.stored(folder) if run_code else nullcontext()
+    with swept, whole_or_none(out / "source.json", identity, drafts):
         for stem in stems:
             stem.mkdir()
         list(workers.each(remake, [at for at, row in enumerate(rows) if not row["error"]]))

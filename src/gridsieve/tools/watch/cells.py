@@ -1,16 +1,15 @@
-"""Which round it is in each cell of a run that is going on, by the segments of its hosts."""
+"""The captions over the tiles of a run that is going on: which host runs which islands, and how."""
 
-import math
-from collections.abc import Set
-from typing import Final
+from collections import defaultdict
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from gridsieve.records.info import Cell
+from gridsieve.engine.live.glances import Glance, Outlook
 from gridsieve.records.observations import Behind, ByKind
-from gridsieve.records.segment import Segment
+from gridsieve.records.segment import StreamId
 
-SILENT_S: Final = 1.0  # a host that runs cuts a segment four times a second
+_NO_HOST = -1
 
 
 class Caption(Struct):
@@ -20,54 +19,66 @@ class Caption(Struct):
     islands: list[int]
 
 
-class CellView:
-    """Times are in seconds since round 0 was due. ``names`` is by host."""
+class Cells:
+    def __init__(self, islands: int) -> None:
+        self.rounds = [0] * islands  # that count
+        self._now = Outlook([])
+        self._hosts = [_NO_HOST] * islands  # that last ran each
+        self._crews: dict[StreamId, list[int]] = {}  # by cell, its hosts by seat
+        self._cells: dict[int, StreamId] = {}  # by island
+        self._behind: dict[StreamId, Behind] = {}
 
-    def __init__(self, cell: Cell, islands: list[int], names: list[str], round_ms: float) -> None:
-        self.islands = islands
-        self.round = 0
-        self.logged = 0  # rounds
-        self.has_ended = self.is_silent = False
-        self.logged_s = 0.0  # when its last segment was cut
-        self._cell, self._names = cell, names
-        self._period = round_ms * cell.slowdown / 1000
-        self._sent_s = dict.fromkeys(cell.hosts, 0.0)  # by host, as `logged_s`
-        self._late: dict[int, bool] = {}  # by host whose news is old: whether more is coming
-        self._behind: Behind | None = None
+    def update(self, outlook: Outlook) -> None:
+        self._now = replace(outlook, glances=[], rows=[])
 
-    def take(self, segment: Segment) -> None:
-        behind = next(iter(ByKind(segment.observations)[Behind]), None)
-        cut_s = segment.rounds * self._period + (behind.seconds if behind else 0.0)
-        is_last = segment.stopped or segment.end == "finished"
-        self._sent_s[segment.key.host] = math.inf if is_last else cut_s
-        if segment.rounds >= self.logged:
-            self.logged, self.logged_s, self._behind = segment.rounds, cut_s, behind
-            self.has_ended |= is_last
+    def take(self, glance: Glance) -> None:
+        for crew in glance.crews:
+            self._crews[crew.cell] = crew.hosts(glance.host, self._now.names)
+            self._cells |= dict.fromkeys(crew.islands, crew.cell)
+        for progress in glance.progress:
+            self.rounds[progress.island] = progress.rounds
+            self._hosts[progress.island] = glance.host
+        for sighting in (one for one in glance.sightings if one.stream.seat == 0):
+            self._behind.pop(cell := sighting.stream.cell, None)
+            for behind in ByKind(sighting.seen)[Behind]:
+                self._behind[cell] = replace(behind, host=self._crews[cell][behind.host])
 
-    def advance(self, now_s: float, sending: Set[int]) -> None:
-        """A cell that sends nothing is taken to go on at its pace, so its nodes show as down."""
-        late = [host for host in self._cell.hosts if now_s > self._sent_s[host] + SILENT_S]
-        self._late = {host: host in sending for host in late}
-        is_late = not self.has_ended and now_s > self.logged_s + SILENT_S
-        self.is_silent = is_late and sending.isdisjoint(self._cell.hosts)
-        self.round = self.logged
-        if self.is_silent:
-            self.round += int((now_s - self.logged_s) / self._period)
+    @property
+    def has_ended(self) -> bool:
+        return len(self._now.ended) == len(self.rounds)
 
-    def caption(self) -> Caption:
-        return Caption(self._named(self._cell.hosts), self.logged, self._words(), self.islands)
+    def stands_still(self, island: int) -> bool:
+        """Whether it has run, and now has no host, or one that is silent."""
+        owner = self._now.owners.get(island, _NO_HOST)
+        is_away = owner == _NO_HOST or owner in self._now.silent
+        return is_away and self.rounds[island] > 0 and island not in self._now.ended
+
+    def captions(self) -> list[Caption]:
+        islands = defaultdict(list)
+        for number, last in enumerate(self._hosts):
+            host = last if number in self._now.ended else self._now.owners.get(number, _NO_HOST)
+            islands[host].append(number)
+        return [self._caption(host, own) for host, own in sorted(islands.items())]
+
+    def _caption(self, host: int, islands: list[int]) -> Caption:
+        round, names = min(self.rounds[number] for number in islands), self._now.names
+        if host == _NO_HOST:
+            return Caption("no host", round, "waits for a host" if round else "", islands)
+        cells = {self._cells[one] for one in islands if one in self._cells}
+        crew = sorted({other for cell in cells for other in self._crews[cell]} - {host})
+        lags = [self._behind[cell] for cell in cells if cell in self._behind]
+        if any(map(self.stands_still, islands)):
+            words = "sends nothing"
+        elif any(self._hosts[number] not in (host, _NO_HOST) for number in islands):
+            words = "is taking islands over"
+        elif gone := [other for other in crew if other in self._now.silent]:
+            words = f"nothing comes from {self._named(gone)}"
+        elif behind := max(lags, key=lambda one: one.seconds, default=None):
+            words = f"{behind.seconds:,.2f} s behind, held back by {behind.cause(names)}"
+        else:
+            words = f"slowed {self._now.slowdown:g} times" if self._now.slowdown > 1 else ""
+        return Caption(self._named([host, *crew]), round, words, islands)
 
     def _named(self, hosts: list[int]) -> str:
-        first, *others = [self._names[host] for host in hosts] or [""]
+        first, *others = (self._now.names[host] for host in hosts)
         return f"{first} and {len(others)} more" if others else first
-
-    def _words(self) -> str:
-        if self.is_silent:
-            return "sends nothing"
-        if gone := [host for host, is_sending in self._late.items() if not is_sending]:
-            return f"nothing comes from {self._named(gone)}"
-        if self._late:
-            return "the page is catching up"
-        if behind := self._behind:
-            return f"{behind.seconds:,.2f} s behind, held back by {behind.cause(self._names)}"
-        return f"slowed {self._cell.slowdown:g} times" if self._cell.slowdown > 1 else ""

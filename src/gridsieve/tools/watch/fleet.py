@@ -1,34 +1,23 @@
-"""What the page knows of a run that is going on, kept up from the segments of its log."""
+"""What the page knows of a run that is going on, kept up from its logs and its ledger."""
 
-import math
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Set
-from typing import Any, Final, NamedTuple
+from collections.abc import Collection
+from typing import Any, Final
 
-import msgspec
+from msgspec.structs import replace
 
-from gridsieve.engine.live.glances import Glance, Glancer
+from gridsieve.engine.live.glances import Glance, Outlook
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.info import Cell
-from gridsieve.records.observations import Broken, ByKind
-from gridsieve.records.orders import EventId
-from gridsieve.records.segment import PLANT, Segment, Start
+from gridsieve.records.observations import ByKind, Marked, OrderPosted, Prolonged
 from gridsieve.scenario import Scenario
+from gridsieve.scenario.model import Event
 from gridsieve.tools.archive import ArchivedHit, describe, end_at_restores
-from gridsieve.tools.watch.cells import CellView
-from gridsieve.tools.watch.island import IslandView, Item
+from gridsieve.tools.watch.cells import Cells
+from gridsieve.tools.watch.island import IslandView, Item, Tile
 from gridsieve.tools.watch.process import Break
 
 _MOST_ITEMS: Final = 80  # of one kind
-
-
-class _Mark(NamedTuple):
-    round: int
-    island: int
-    note: list[Any]
-
-
-_Finding = Broken | _Mark
 
 
 def _broken(promise: str, round: int, where: str, words: str) -> Item:
@@ -38,56 +27,67 @@ def _broken(promise: str, round: int, where: str, words: str) -> Item:
 class FleetView:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
-        self._glancer = Glancer(scenario)
         self._agenda = Agenda(scenario.events)
-        self._injected: set[EventId] = set()
-        self._start: Start | None = None
-        self._ended = False  # on host 0
+        self._posted: dict[tuple[int, int], int] = {}  # by injected event and island: its round
+        self._prolonged: dict[tuple[int, int], Prolonged] = {}  # by event and island
         self._items: list[Item] = []  # the feed, the oldest first
         self._arrivals: list[Item] = []  # not yet in it
-        self.stores: dict[str, bytes] = {}  # by node on another host, as of its last isolation
         self._broken: dict[tuple[str, str], Item] = {}  # by island and promise; they head the feed
-        self._held: dict[int, list[_Finding]] = {}  # by host
-        self._closed: set[int] = set()  # the hosts whose logs have ended
         self._islands = [IslandView(one, scenario, self._arrivals) for one in scenario.islands]
+        self._numbers = {island.name: number for number, island in enumerate(self._islands)}
         self._named = {island.name: island for island in self._islands}
-        self._cells = [CellView(Cell([]), [*range(len(self._islands))], [], scenario.round_ms)]
-        self._cell_of = dict.fromkeys(self._named, self._cells[0])  # by island
-        self._cell_on: dict[int, CellView] = {}  # by host
+        self._cells = Cells(len(self._islands))
+        self._epochs: dict[int, int] = {}  # by island
+        self._announced: dict[int, list[tuple[int, Event]]] = {}  # likewise, each with its index
         self._schedule()
 
-    def take(self, segments: list[Segment], sending: Set[int] = frozenset()) -> None:
-        """``sending`` are the hosts of which segments have come just now, however old."""
-        logged = {name: cell.logged for name, cell in self._cell_of.items()}
-        safe: list[_Finding] = []
-        injected = {one.id: one for segment in segments for one in segment.injected}
-        if new := injected.keys() - self._injected:  # each host reports each
-            self._injected |= new
-            self._agenda.add(injected[id] for id in new)
+    def take(self, outlook: Outlook) -> None:
+        self._cells.update(outlook)
+        for event in outlook.events:
+            self._agenda.add(event)
+        seen = ByKind(s for one in outlook.glances for own in one.sightings for s in own.seen)
+        if self._take_orders(seen):
             self._schedule()
-        for segment in segments:
-            if self._start is None and segment.start and segment.start.cells:
-                self._divide(segment.start)
-            self._cell_on.get(segment.key.host, self._cells[0]).take(segment)
-            self._ended |= segment.end is not None and segment.key.host == 0
-            for rows in segment.rows:
-                if rows.node == PLANT:
-                    self._islands[rows.island].take_plant(rows.data)
-            glance = segment if isinstance(segment, Glance) else self._glancer.at(segment)
-            for ran in glance.ran:
-                self._islands[ran.island].ran(ran)
-            for excursion in glance.excursions:
-                self._islands[excursion.island].excursions.append(excursion)
-            for number, node, image in glance.stores:
-                self.stores[self._scenario.islands[number].nodes[node]] = image
-            safe += self._release(glance)
-        self._advance(safe, sending)
-        self._announce(logged)
+        for rows in outlook.rows:
+            self._islands[rows.island].take_plant(rows.data)
+        before, marks = list(self._cells.rounds), defaultdict(list)
+        for glance in outlook.glances:
+            self._take(glance, outlook.names)
+            for mark in (one for one in glance.marks if isinstance(one, Marked)):
+                marks[self._numbers[mark.node.partition("/")[0]]].append(mark)
+        for number, round in enumerate(self._cells.rounds):
+            if round != before[number] or number in marks:
+                own = sorted(marks.get(number, []), key=lambda mark: mark.round)
+                self._islands[number].advance(round, own)
+        for one in outlook.breaks:
+            item = _broken(one.promise, one.round, one.node or one.island, one.words)
+            self._pin(one.island, one.promise, item)
+        self._announce(before)
+
+    def _take_orders(self, seen: ByKind) -> bool:
+        """Whether any event has new rounds. Each epoch posts each, and the earliest counts."""
+        for posted in seen[OrderPosted]:
+            key = posted.order, posted.island
+            self._posted[key] = min(posted.round, self._posted.get(key, posted.round))
+        self._prolonged |= {(one.event, one.island): one for one in seen[Prolonged]}
+        return bool(seen[OrderPosted] or seen[Prolonged])
+
+    def _take(self, glance: Glance, names: list[str]) -> None:
+        self._cells.take(glance)
+        for progress in glance.progress:
+            island, round = self._islands[progress.island], progress.first_round
+            if self._epochs.get(progress.island) != progress.epoch and round:
+                words = f"taken over by {names[glance.host]}" if len(names) > 1 else "resumed"
+                self._arrivals.append(Item(round, "event", island.name, words))
+                island.restarts.append(round)
+            self._epochs[progress.island] = progress.epoch
+        for ran in glance.ran:
+            self._islands[ran.island].ran(ran)
+        for excursion in glance.excursions:
+            self._islands[excursion.island].excursions.append(excursion)
 
     def settle(self, breaks: list[Break]) -> None:
-        """The verdict has been given, on the last rounds of each host that has ended too."""
-        self._advance([one for host in self._closed for one in self._held.pop(host, [])], set())
-        self._place_arrivals()
+        """The verdict has been given."""
         early, self._broken = self._broken, {}
         for island in self._islands:
             island.broken.clear()
@@ -107,18 +107,17 @@ class FleetView:
         """The whole fleet at a glance, and one island in full."""
         scenario = self._scenario
         policies = (scenario.control_of(island).policy for island in scenario.islands)
-        tiles = [island.tile() for island in self._islands]
-        heard = [cell for cell in self._cells if not cell.is_silent]
-        rounds = [cell.round for cell in heard if cell.islands] or [self._cells[0].round]
+        tiles = list(map(self._tile, range(len(self._islands))))
+        rounds = self._cells.rounds
         return {
             "name": scenario.name,
             "policy": ", ".join(dict.fromkeys(policies)),
             "round": max(rounds),
             "slowest": min(rounds),
-            "ended": self._ended and all(cell.has_ended for cell in heard),
+            "ended": self._cells.has_ended,
             "rounds": None if scenario.open_ended else scenario.rounds,
             "round_ms": scenario.round_ms,
-            "cells": [cell.caption() for cell in self._cells if cell.islands],
+            "cells": self._cells.captions(),
             "tiles": tiles,
             "unsafe": sum(island.is_unsafe for island in self._islands),
             "items": [*self._broken.values(), *self._items[::-1]],
@@ -133,57 +132,25 @@ class FleetView:
     def island_of(self, node: str) -> IslandView:
         return self._named[node.partition("/")[0]]
 
-    def _divide(self, start: Start) -> None:
-        numbers = {name: number for number, name in enumerate(self._named)}
-        names, round_ms = [host.name for host in start.hosts], self._scenario.round_ms
-        self._start, self._cells = start, []
-        for cell in start.cells:
-            islands = [name for host in cell.hosts for name in start.hosts[host].islands]
-            view = CellView(cell, sorted(map(numbers.__getitem__, islands)), names, round_ms)
-            self._cells.append(view)
-            self._cell_of |= dict.fromkeys(islands, view)
-            self._cell_on |= dict.fromkeys(cell.hosts, view)
+    def _tile(self, number: int) -> Tile:
+        tile = self._islands[number].tile()
+        if not self._cells.stands_still(number):
+            return tile
+        if tile.tone == "calm":
+            return replace(tile, tone="faulted", words="stands still")
+        return replace(tile, words=f"stands still, {tile.words}")
 
-    def _release(self, glance: Glance) -> list[_Finding]:
-        """As on the terminal, a host's marks and breaks wait until its backup has their rounds."""
-        host, is_alone = glance.key.host, self._start is None or len(self._start.hosts) == 1
-        kept = math.inf if glance.follows is None else glance.follows  # a restart lost the rest
-        held = [one for one in self._held.get(host, []) if one.round < kept]
-        held += ByKind(glance.observations)[Broken]
-        for number, line in glance.marks:
-            note = msgspec.json.decode(line)
-            held.append(_Mark(note[0], number, note))
-        (self._closed.add if glance.end else self._closed.discard)(host)
-        until = math.inf if is_alone else glance.backed_up
-        self._held[host] = [one for one in held if one.round >= until]
-        return [one for one in held if one.round < until]
-
-    def _advance(self, findings: list[_Finding], sending: Set[int]) -> None:
-        notes: dict[int, list[list[Any]]] = defaultdict(list)
-        for seen in findings:
-            if isinstance(seen, Broken):
-                item = _broken(seen.promise, seen.round, seen.node or seen.island, seen.words)
-                self._pin(seen.island, seen.promise, item)
-            else:
-                notes[seen.island].append(seen.note)
-        now_s = max(cell.logged_s for cell in self._cells)
-        for cell in self._cells:
-            before = cell.round
-            cell.advance(now_s, sending)
-            for number in cell.islands:
-                if cell.round != before or number in notes:
-                    own = sorted(notes.get(number, []), key=lambda note: note[0])
-                    self._islands[number].advance(cell.round, own)
-
-    def _announce(self, logged: dict[str, int]) -> None:
+    def _announce(self, before: list[int]) -> None:
         """Tell of the events since these rounds, by island. No kind of line crowds out another."""
-        passed = {name: range(logged[name], cell.logged) for name, cell in self._cell_of.items()}
-        due = {round for rounds in set(passed.values()) for round in rounds}
-        for event in (event for event in self._announced if event.at in due):
-            if named := [bus for bus in event.named if event.at in passed[bus.partition("/")[0]]]:
-                first, *others = dict.fromkeys(named)
-                more = f", and at {len(others):,} more" if others else ""
-                self._arrivals.append(Item(event.at, "event", first, describe(event) + more))
+        begun: dict[int, list[Event]] = defaultdict(list)  # the parts of each, by index
+        for number, round in enumerate(self._cells.rounds):
+            for index, part in self._announced[number] if round > before[number] else []:
+                if before[number] <= part.at < round:
+                    begun[index].append(part)
+        for _, parts in sorted(begun.items()):
+            first, *others = dict.fromkeys(bus for part in parts for bus in part.named)
+            more = f", and at {len(others):,} more" if others else ""
+            self._arrivals.append(Item(parts[0].at, "event", first, describe(parts[0]) + more))
         self._place_arrivals()
 
     def _place_arrivals(self) -> None:
@@ -200,18 +167,32 @@ class FleetView:
         self._items[:] = [item for item in self._items if id(item) in kept]
 
     def _age(self, item: Item) -> int:
-        return self._cell_of[item.node.partition("/")[0]].round - item.round
+        return self._cells.rounds[self._numbers[item.node.partition("/")[0]]] - item.round
 
     def _schedule(self) -> None:
-        hits: dict[str, list[ArchivedHit]] = defaultdict(list)
-        for number, event in sorted(enumerate(self._agenda.events), key=lambda one: one[1].at):
-            hit = ArchivedHit.scheduled(number, event)
-            for bus in dict.fromkeys(event.named):
-                hits[bus].append(hit)
-        for bus, own in hits.items():
-            end_at_restores(bus, own, self._agenda.events)
-        for island in self._islands:
-            island.schedule(hits, self._agenda.events)
+        listed: dict[int, dict[int, Event]] = defaultdict(dict)  # by island and index
+        for index, event in enumerate(self._agenda.events):
+            for name, part in event.by_island().items():
+                if (run := self._as_run(index, self._numbers[name], part)) is not None:
+                    listed[self._numbers[name]][index] = run
         # Not the rest of a hijack, which goes on for its other nodes after a reinstatement.
-        given = [*range(len(self._scenario.events)), *self._agenda.orders]
-        self._announced = [self._agenda.events[number] for number in given]
+        given = {*range(len(self._scenario.events)), *self._agenda.orders}
+        for number, island in enumerate(self._islands):
+            hits: dict[str, list[ArchivedHit]] = defaultdict(list)
+            for index, event in sorted(listed[number].items(), key=lambda one: one[1].at):
+                for bus in dict.fromkeys(event.named):
+                    hits[bus].append(ArchivedHit.scheduled(index, event))
+            for bus, own in hits.items():
+                end_at_restores(bus, own, self._agenda.events)
+            island.schedule(hits, listed[number])
+            self._announced[number] = [one for one in listed[number].items() if one[0] in given]
+
+    def _as_run(self, index: int, island: int, event: Event) -> Event | None:
+        """With the rounds that it has on this island. None if the island has not got it."""
+        if late := self._prolonged.get((index, island)):
+            return replace(event, at=late.round, until=late.until)
+        orders = self._agenda.orders
+        if not (count := bisect_right(orders, index)):
+            return event
+        posted = self._posted.get((orders[count - 1], island))
+        return None if posted is None else replace(event, at=max(event.at, posted))

@@ -11,6 +11,7 @@ from msgspec import Struct
 from gridsieve.engine.live import glances
 from gridsieve.engine.live.glances import ABSENT_ROUNDS, WINDOW_ROUNDS, Excursion, Ran
 from gridsieve.judge.terms import NEVER, QUIET, VERDICTS, Array
+from gridsieve.records.observations import Marked
 from gridsieve.scenario import model
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.tools.archive import MEASURED, ArchivedHit, hijacked_spans
@@ -73,8 +74,10 @@ class IslandView:
         self.plant_until = 0  # the round after the plant's last row
         self.excursions: list[Excursion] = []  # not yet told; that needs to know who is hijacked
         self.broken: list[str] = []  # promises
+        self.restarts: list[int] = []  # of all its controllers, which are still to be shown
         self._island, self._settings, self._feed = island, settings, feed
         self._names = island.points
+        self._places = {name: place for place, name in enumerate(self._names)}
         self._size = count = island.size
         self._amperes = rated_amperes(island)
         self._neighbors = island.neighbors()
@@ -99,7 +102,7 @@ class IslandView:
         self._reinstated: dict[int, int] = {}  # by node: the last round in which it was
         self._noticed: dict[int, int] = {}  # by node: the last round in which it was left out
 
-    def schedule(self, fleet: events.Hits, listed: list[model.Event]) -> None:
+    def schedule(self, fleet: events.Hits, listed: dict[int, model.Event]) -> None:
         """Take this island's part of all events, which grow as the run goes on."""
         self._scheduled = {bus: fleet[bus] for bus in self._names if bus in fleet}
         own = sorted({hit.event for hits in self._scheduled.values() for hit in hits})
@@ -132,7 +135,7 @@ class IslandView:
             for one in self._switchings.reclosings([*self._plant]):
                 self._feed.append(Item(one.round, "event", f"{self.name}/{one.start}", one.words))
 
-    def advance(self, round: int, notes: list[list[Any]]) -> None:
+    def advance(self, round: int, marks: list[Marked]) -> None:
         before, self._round = self._round, round
         self._follow_hijacks()
         silent = {i for i, last in enumerate(self._last_rows) if last < round - ABSENT_ROUNDS}
@@ -142,7 +145,10 @@ class IslandView:
         while self.excursions:
             self._passed(self.excursions.pop(0))
         now = self._hijacked, self._down
-        for at, observer, subject, _, verdict, reason, _ in notes:
+        for mark in marks:
+            self._restart_before(at := mark.round)
+            observer, subject = self._places[mark.node], self._places[mark.subject]
+            verdict, reason = mark.mark, mark.reason
             if verdict in VERDICTS:
                 self._hijacked, self._down = self._follow_events(round + 1, at + 1)  # as they were
                 self._down |= {node for node in silent if self._last_rows[node] <= at}
@@ -152,10 +158,19 @@ class IslandView:
                     del self._doubts[observer, subject]
                 self._review(subject, at, (verdict, reason))
         self._hijacked, self._down = now
+        self._restart_before(round - 1)
         changed = counted_before ^ (self._hijacked | self._down)
         around = {subject for observer in changed for subject in self._neighbors[observer]}
         for subject in sorted(around | self._worst.keys()):
             self._review(subject, round)
+
+    def _restart_before(self, round: int) -> None:
+        """After a takeover, each node has only the isolations on its disk."""
+        while self.restarts and self.restarts[0] <= round:
+            del self.restarts[0]
+            self._doubts = {
+                link: one for link, one in self._doubts.items() if self._isolates(*link)
+            }
 
     def _isolated_since(self, observer: int, subject: int, round: int) -> int:
         """A node that restarts tells again of each isolation that it reloads."""

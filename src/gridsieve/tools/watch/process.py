@@ -1,5 +1,6 @@
 """The run's side: start the page's server, tell it the verdict, and see it off."""
 
+import os
 import secrets
 import socket
 import subprocess
@@ -29,6 +30,7 @@ class ServerConfig(msgspec.Struct):
     token: str
     listener: int
     recovery: str  # what to do, should the run's command be killed
+    process: int  # that command's id
 
 
 class Ending(msgspec.Struct):
@@ -68,7 +70,9 @@ def serving(folder: Path, port: int, recovery: str) -> Iterator[Page]:
         raise InputError(f"--watch-port {port}: {error.strerror}") from None
     with listener:
         token = secrets.token_urlsafe(24)
-        config = ServerConfig(str(folder.absolute()), token, listener.fileno(), recovery)
+        config = ServerConfig(
+            str(folder.absolute()), token, listener.fileno(), recovery, os.getpid()
+        )
         address = f"http://{LOOPBACK}:{listener.getsockname()[1]}/#{config.token}"
         server = subprocess.Popen(
             [sys.executable, "-P", "-m", "gridsieve.tools.watch.server"],

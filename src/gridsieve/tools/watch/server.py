@@ -25,17 +25,15 @@ from starlette.routing import Route
 
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.scenario import read_resolved
 from gridsieve.tools.charts import pages
 from gridsieve.tools.explain import explain
-from gridsieve.tools.watch import cells
 from gridsieve.tools.watch.fleet import FleetView
 from gridsieve.tools.watch.process import LOOPBACK, Ending, ServerConfig
 
-_POLL_S: Final = 0.1
+_POLL_S: Final = 0.15
 _LONGEST_WAIT_S: Final = 1.0  # of a request for news
 _ABSENT_S: Final = 3 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
-_SILENT_S: Final = 3.0  # a run that is going on sends four times a second
+_SILENT_S: Final = 3.0  # a run that is going on answers several times a second
 _LONGEST_EVENT_BYTES: Final = 1 << 16
 
 Endpoint = Callable[[Request], Awaitable[Response]]
@@ -44,7 +42,7 @@ Endpoint = Callable[[Request], Awaitable[Response]]
 class PageServer:
     def __init__(self, config: ServerConfig) -> None:
         self._folder, self._token = Path(config.folder), config.token
-        self._recovery = config.recovery
+        self._recovery, self._process = config.recovery, config.process
         self._fleet: FleetView | None = None
         self._ending: Ending | None = None
         self._closing = False  # the run has written all that it will
@@ -67,20 +65,18 @@ class PageServer:
 
     async def follow(self) -> None:
         """Take in the run's log as it is written."""
-        while not (self._folder / "scenario.toml").exists():
-            await asyncio.sleep(_POLL_S)
-        self._fleet = fleet = FleetView(read_resolved(self._folder / "scenario.toml"))
-        feed = operator.Feed(self._folder, or_guest=False)
-        heard: dict[int, float] = {}  # by host
+        feed = operator.Feed(self._folder, self._process)
         while True:
             since = time.monotonic() - _ABSENT_S
             self._shown = {name: asked for name, asked in self._shown.items() if asked > since}
-            if segments := await asyncio.to_thread(feed.poll, fleet.lacking(self._shown)):
-                self._heard = now = time.monotonic()
-                heard = {host: at for host, at in heard.items() if at > now - cells.SILENT_S}
-                heard |= {segment.key.host: now for segment in segments}
-                fleet.take(segments, heard.keys())
-                self._announce()
+            drawn = self._fleet.lacking(self._shown) if self._fleet else {}
+            if outlook := await asyncio.to_thread(feed.poll, drawn):
+                self._heard = time.monotonic()
+                if outlook.scenario is not None:
+                    self._fleet = FleetView(outlook.scenario)
+                if self._fleet is not None:
+                    self._fleet.take(outlook)
+                    self._announce()
             await asyncio.sleep(_POLL_S)
 
     async def listen(self) -> None:
@@ -146,7 +142,7 @@ class PageServer:
             raise InputError("round must be a round's number")
         if self._fleet is None:
             raise SimulatorError("the run has not started yet")
-        found = await run_in_threadpool(explain, self._folder, node, dict(self._fleet.stores))
+        found = await run_in_threadpool(explain, self._folder, node)
         island = self._fleet.island_of(node)
         asked = island.between_reinstatements(node, int(round) if round else None)
         words = [

@@ -67,7 +67,12 @@ class Affinity:
     def note(self, lateness: float, roaming: bool = False, overloaded: bool = False) -> None:
         """Call this after each round, with the part of a round by which it was late."""
         is_late = lateness > LATE and not overloaded
-        self._away = AWAY_ROUNDS if roaming or is_late else 0 if overloaded else self._away - 1
+        if roaming or is_late:
+            self._away = AWAY_ROUNDS
+        elif overloaded:
+            self._away = 0
+        else:
+            self._away -= 1
         is_home = self._away <= 0
         competes = roaming or (self._competes and not is_home)
         if is_home != self._is_home or competes != self._competes:

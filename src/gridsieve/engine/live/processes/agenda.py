@@ -45,10 +45,10 @@ class Agenda:
         self.unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
 
     def take_up(self) -> None:
-        """A host that rejoins skips the steps that it missed, but for a kill or pause in force."""
+        """Skip the steps before the first round, but for a kill or pause in force."""
         self._read_orders()
         for worker, own in self._steps.items():
-            past = [step for step in own if step.round <= self._clock.first]
+            past = [step for step in own if step.round < self._clock.first]
             if past and past[-1].action in ("kill", "pause"):
                 past.pop()
             self._taken[worker] = past[-1].round if past else -1

@@ -41,6 +41,7 @@ class BackgroundWatch:
         self._pages = pages
         self._period = period
         self._tell = tell
+        self._newest_pid: int | None = None
         self._nodes = {worker: _Node(*node, Background(0)) for worker, node in nodes.items()}
 
     def due(self) -> float:
@@ -48,6 +49,9 @@ class BackgroundWatch:
         return min((node.due for node in self._nodes.values()), default=math.inf)
 
     def look(self, position: float) -> None:
+        if self.due() > position:
+            return
+        self._newest_pid = kernel.newest_pid()
         for worker, node in self._nodes.items():
             if node.due <= position:
                 round = math.floor(position - node.phase + 2 * LOOK) - 1
@@ -81,7 +85,7 @@ class BackgroundWatch:
             background.seconds = 0.0
             goes_on = background.look() or background.look()  # one thread may just wake another
         else:
-            goes_on = background.goes_on(self._period)
+            goes_on = background.goes_on(self._period, self._newest_pid)
         if round <= node.round + 1:  # else it may have rested unseen
             node.busy_s += background.seconds
         if goes_on and node.own_s:

@@ -29,6 +29,7 @@ from gridsieve.engine.live.processes.status import (
     StatusPages,
 )
 from gridsieve.records.observations import Overrun, SlowCode
+from gridsieve.system import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 _LOOK: Final = 0.25  # of a round: between two looks at a process, and the longest between two polls
@@ -75,6 +76,9 @@ class Barrier:
         """The same wait for a caller that has other work: the seconds before each next look."""
         if self._clock.has_skipped(float(round) + self._phase):
             return
+        while self._clock.is_paused():
+            yield self._clock.period
+            self._clock.read()
         late = [worker for worker in self._budgets if self._holds_up(worker, round)]
         times, period, waited, look_at = self._times, self._clock.period, 0.0, _LOOK
         while late:
@@ -118,8 +122,8 @@ class Barrier:
 
     def _await_backgrounds(self, round: i64, spent: dict[int, float]) -> Iterator[float]:
         """``spent`` gets the own time of each worker that had left something running."""
-        period = self._clock.period
-        busy = [worker for worker in self._backgrounds if self._works_on(worker, round)]
+        period, newest_pid = self._clock.period, kernel.newest_pid()
+        busy = [worker for worker in self._backgrounds if self._works_on(worker, round, newest_pid)]
         while busy:
             yield POLL_ROUNDS * period
             for worker in busy.copy():
@@ -129,13 +133,13 @@ class Barrier:
                 if not (goes_on and self._budgets[worker].covers(round - 1, own.seconds - period)):
                     busy.remove(worker)
 
-    def _works_on(self, worker: int, round: i64) -> bool:
+    def _works_on(self, worker: int, round: i64, newest_pid: int | None) -> bool:
         pid = int(self._pages.get(worker, PID))
         if not pid or self._owes(worker, round) or self._pages.get(worker, EXPECTED) == math.inf:
             return False
         if self._backgrounds[worker].pid != pid:
             self._backgrounds[worker] = Background(pid)
-        return self._backgrounds[worker].goes_on(self._clock.period)
+        return self._backgrounds[worker].goes_on(self._clock.period, newest_pid)
 
     def _owes(self, worker: i64, round: i64) -> bool:
         return self._pages.get(worker, DONE) < float(round)

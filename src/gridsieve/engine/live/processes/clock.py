@@ -1,7 +1,7 @@
 """Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-The launcher sets it going. After that only the launcher changes the end, the orders and the
-deals, and only the monitor the rest. Controllers cannot write to it.
+The launcher sets it going. After that only the launcher changes the end, the orders, the
+deals and a pause, and only the monitor the rest. Controllers cannot write to it.
 
 Strict time follows the wall clock. Time that waits is also kept back by a *hold* of each plant
 process, which lets it go on to just before the next round of that plant's controllers. Each hold
@@ -35,7 +35,8 @@ _SHUNNED: Final = 9
 _FLOOR: Final = 10
 _APART: Final = 11
 _DEALS: Final = 12
-_CELLS: Final = 13
+_PAUSED: Final = 13
+_CELLS: Final = 14
 SIZE: Final = 8 * _CELLS
 # The cells of each hold, which follow those.
 _LIMIT: Final = 0  # the position that time may reach; the next cell is for waking
@@ -133,17 +134,19 @@ class SharedClock:
         self.read()
         return position <= self.floor
 
-    def hold_at(
-        self, positions: list[float], first: int = 0, due: float = 0.0, apart: int = 0
-    ) -> None:
-        """Have time wait. These are when each plant process's controllers are first due.
+    def pause(self, is_paused: bool) -> None:
+        """Where time waits, no plant process lifts its hold meanwhile."""
+        self._store(_PAUSED, int(is_paused))
 
-        It reaches the ``first`` round no sooner than the wall clock reaches ``due``.
-        """
-        offset = first - CATCH_UP * due if due > first else math.inf
+    def is_paused(self) -> bool:
+        """As of the last reading."""
+        return self._cells[_PAUSED] != 0.0
+
+    def hold_at(self, positions: list[float], apart: int = 0) -> None:
+        """Have time wait. These are when each plant process's controllers are first due."""
         for plant, position in enumerate(positions):
             hold = self._hold(plant)
-            hold[_LIMIT], hold[_OFFSET] = position - _JUST_BEFORE, offset
+            hold[_LIMIT], hold[_OFFSET] = position - _JUST_BEFORE, math.inf
         self._store(_APART, apart)
         self._store(_WAITS, 1)
 

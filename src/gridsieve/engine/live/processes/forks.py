@@ -13,7 +13,7 @@ from gridsieve.engine.live.processes.monitor_worker import MonitorConfig
 from gridsieve.engine.live.processes.plan import Plan
 from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.worker import Birth
-from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.errors import InputError, MachineError, SimulatorError
 from gridsieve.records.observations import Failed
 from gridsieve.system import kernel
 from gridsieve.system.children import die_with, flush_output, reseed_numpy
@@ -58,4 +58,4 @@ def failure(name: str, error: BaseException) -> Failed:
     text = str(error)
     if not isinstance(error, InputError | SimulatorError):
         text = f"{name} failed: {error!r}\n{''.join(traceback.format_exception(error))}"
-    return Failed(0, text.encode(errors="replace").decode(), isinstance(error, Superseded))
+    return Failed(0, text.encode(errors="replace").decode(), isinstance(error, MachineError))

@@ -378,7 +378,7 @@ class ForkServer:
         elif code != forks.TOLD:
             how = signal.strsignal(-code) if code < 0 else f"exit status {code}"
             text = f"{name} ended in round {round} ({how})"
-            self.tell(Failed(round, text))
+            self.tell(Failed(round, text, of_the_machine=code == -signal.SIGKILL))
 
     def _wait(self, gates: list[int], wait_s: float) -> list[int]:
         """The open gates. poll counts in milliseconds, so a shorter wait is a sleep."""

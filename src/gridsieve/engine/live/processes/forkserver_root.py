@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import NoReturn
 
 from gridsieve import plugins
-from gridsieve.engine.live.processes import footprint, forks
+from gridsieve.engine.live.processes import forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
+from gridsieve.engine.node import footprint
 from gridsieve.errors import SimulatorError
 from gridsieve.system import kernel, processes, threads
 from gridsieve.system.children import die_with

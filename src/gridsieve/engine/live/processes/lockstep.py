@@ -19,7 +19,7 @@ from gridsieve.engine.live.processes.clock import PLANT_LEAD, SharedClock
 from gridsieve.engine.live.processes.link_end import LinkEnd
 from gridsieve.engine.live.processes.mates import Mate, Mates
 from gridsieve.engine.live.processes.observer import Observer
-from gridsieve.engine.live.processes.status import ANSWERED, DONE, LAGGARD, MATES_END, StatusPages
+from gridsieve.engine.live.processes.status import ANSWERED, DONE, LAGGARD, StatusPages
 from gridsieve.engine.live.processes.wires import PlantLink, Send
 from gridsieve.records.observations import MonitorGap
 
@@ -50,14 +50,8 @@ class FarControllers:
     """Tells a plant process when to step. ``monitor`` is that worker's page alone."""
 
     def __init__(
-        self,
-        clock: SharedClock,
-        monitor: StatusPages,
-        phase: float,
-        links: list[PlantLink],
-        seats: list[int],
+        self, monitor: StatusPages, phase: float, links: list[PlantLink], seats: list[int]
     ) -> None:
-        self._clock = clock
         self._monitor = monitor
         self._phase = phase
         self._links = list(zip(links, seats, strict=True))
@@ -67,7 +61,7 @@ class FarControllers:
         before = float(round - 1) + self._phase
         for link, seat in self._links:
             if link.newest < round - 1 and self._monitor.get(0, ANSWERED + seat) <= before:
-                return not self._clock.has_skipped(float(round) + self._phase)
+                return True
         return False
 
 
@@ -155,7 +149,7 @@ class Lockstep:
             self._observer.tell(MonitorGap(min(frozen), frozen[1], 0.0))
             clock.skip_to(mates.floor)
         for mate in mates.by_host.values():
-            pages.set(self._monitor, ANSWERED + mate.seat, mate.answered())
+            pages.set(self._monitor, ANSWERED + mate.host, mate.answered())
         position = clock.position()
         outgoing: list[tuple[int, bytes]] = []
         own.stepped = own.answered = math.inf
@@ -166,11 +160,9 @@ class Lockstep:
         for worker, phase in self._phases.items():
             own.stepped = min(own.stepped, max(pages.get(worker, DONE), float(clock.first)) + phase)
         mates.move_to(clock.position())
-        own.end = clock.end
         return outgoing
 
     def beat(self, frozen: float) -> None:
-        """See ``Mates.beat``."""
-        self.mates.beat(frozen)
+        """See ``Mates.beat``. A host with plants skips no round, as the grid would miss it."""
+        self.mates.beat(0.0 if self._phases else frozen)
         self._pages.set(self._monitor, LAGGARD, float(self.mates.laggard() + 1))
-        self._pages.set(self._monitor, MATES_END, float(self.mates.end()))

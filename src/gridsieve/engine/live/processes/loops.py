@@ -17,11 +17,11 @@ from librt.strings import read_f64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve._native import syscalls
+from gridsieve._native import memory, syscalls
 from gridsieve._native.udp import BATCH, Port
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import WORD_BYTES, Frame
-from gridsieve.engine.live.processes import footprint, wires
+from gridsieve.engine.live.processes import wires
 from gridsieve.engine.live.processes.affinity import Affinity
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
@@ -43,6 +43,7 @@ from gridsieve.engine.live.processes.status import (
 )
 from gridsieve.engine.live.processes.stopwatch import CostMeter, Stopwatch
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink
+from gridsieve.engine.node import footprint
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.taping import NodeTape, PlantTape
 from gridsieve.engine.node.writers import Writer
@@ -191,7 +192,7 @@ class ControllerLoop:
                 obey(obeyed, round)
                 if inbox is None:  # it may have been hijacked
                     continue
-            sample = self._newest(round, sample, node.is_plain())
+            sample = self._newest(round, sample, not node.keeps_samples())
             untimely = sample is None or round - sample.round > TIMELY_ROUNDS
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
@@ -239,6 +240,7 @@ class ControllerLoop:
             if count >= self._survey_at and (clock.waits or stride_for(lateness) == 1):
                 walk = walk or footprint.Walk([self, node, frames])
                 if walk.step():
+                    memory.expect(walk.lines)
                     walk, self._survey_at = None, count + _SURVEY_ROUNDS
             self._affinity.end_turn(lateness)
             if clock.deals != deals:

@@ -4,8 +4,8 @@ It waits for a mate, however slow, for as long as heartbeats pass both ways. Aft
 alone and *shuns* the mate: it sends it nothing but heartbeats, until that has caught up. So no
 controller reads a datagram from ahead of its own round, which would date its verdicts wrongly.
 
-When they hear each other again, the one that is behind skips the rounds for which its machine
-stood still. It runs any others, and the one that is ahead waits.
+When they hear each other again, a helper that is behind skips the rounds for which its machine
+stood still. A host runs any others, and the one that is ahead waits.
 
 A plant keeps its controllers in one round only while its host waits for all of theirs. So a host
 that is losing a mate says so. Each then begins a round only once its mates have ended the last.
@@ -25,9 +25,9 @@ from gridsieve.system.rounds import TIMELY_ROUNDS
 PATIENCE_S: Final = 3.0  # a hypervisor takes a core for up to about half of that
 _ANSWER_WORTH: Final = 10  # beats of patience, so a way that loses over nine in ten is cut
 WINDOW_ROUNDS: Final = 2.0  # how far a host may be ahead of a mate's last word
-# ``stepped``, ``answered``, ``left_at`` and ``split_until``; the end; and the rounds that the
-# heartbeat stands for.
-WORD: Final = struct.Struct("<4d3q")
+# ``stepped``, ``answered``, ``left_at`` and ``split_until``, and the rounds that the heartbeat
+# stands for.
+WORD: Final = struct.Struct("<4d2q")
 
 
 @final
@@ -39,7 +39,6 @@ class Progress:
         self.stepped = -math.inf  # its plants have sent all their samples before this
         self.answered = -math.inf  # and it has sent all setpoints before this to other plants
         self.split_until = -math.inf  # up to this, it may go on without one of its mates
-        self.end: i64 = 0
 
     def owes(self) -> float:
         """Its next deed. An answer comes between its step and the next."""
@@ -48,9 +47,8 @@ class Progress:
 
 @final
 class Mate:
-    def __init__(self, host: int, seat: i64) -> None:
+    def __init__(self, host: i64) -> None:
         self.host = host
-        self.seat = seat
         self.heard = Progress()
         self.is_awaited = True
         self.unanswered: i64 = 0  # beats of this host, less the worth of its answers
@@ -70,10 +68,10 @@ class Mate:
 
 @final
 class Mates:
-    """``seats`` has each one's place in the cell, by host. The monitor keeps ``own`` up to date."""
+    """The monitor keeps ``own`` up to date."""
 
-    def __init__(self, seats: dict[int, int], period: float) -> None:
-        self.by_host = {host: Mate(host, seat) for host, seat in seats.items()}
+    def __init__(self, hosts: list[int], period: float) -> None:
+        self.by_host = {host: Mate(host) for host in hosts}
         self.own = Progress()
         self.floor = -math.inf  # the position that time here is to skip to
         self._all = list(self.by_host.values())
@@ -103,20 +101,14 @@ class Mates:
         mate, own = self.by_host[host], self.own
         left_at = mate.left_at if mate.is_awaited else -math.inf
         since = until if mate.is_shunned() else math.floor(max(float(since), self.floor))
-        return WORD.pack(own.stepped, own.answered, left_at, own.split_until, own.end, since, until)
-
-    def forget(self, host: int) -> None:
-        """It has started anew. Its last start may have been further on, or have let time go."""
-        mate = self.by_host[host]
-        if mate.heard.position > -math.inf:
-            mate.heard, mate.left_at = Progress(), max(self.own.position, self.floor)
+        return WORD.pack(own.stepped, own.answered, left_at, own.split_until, since, until)
 
     def hear(self, host: int, word: bytes, position: float, answers: bool) -> range:
         """Returns the rounds that it stands for. It ``answers`` if it echoes a new beat."""
-        stepped, answered, left_at, split_until, end, since, until = WORD.unpack(word)
+        stepped, answered, left_at, split_until, since, until = WORD.unpack(word)
         mate, here = self.by_host[host], max(self.own.position, self.floor)
         heard = mate.heard
-        heard.position, heard.end = max(heard.position, position), end
+        heard.position = max(heard.position, position)
         heard.stepped, heard.answered = max(heard.stepped, stepped), max(heard.answered, answered)
         heard.split_until = max(heard.split_until, split_until)
         if answers:
@@ -150,7 +142,7 @@ class Mates:
         seats: i64 = 0
         for mate in self._all:
             if mate.is_shunned():
-                seats |= 1 << mate.seat
+                seats |= 1 << mate.host
         return seats
 
     def laggard(self) -> int:
@@ -158,10 +150,5 @@ class Mates:
         host, least = -1, self.own.owes()
         for mate in self._all:
             if mate.is_awaited and mate.heard.owes() < least:
-                host, least = mate.host, mate.heard.owes()
+                host, least = int(mate.host), mate.heard.owes()
         return host
-
-    def end(self) -> int:
-        """The first round that one of them is not to run; 0 if none has said."""
-        ends = [int(mate.heard.end) for mate in self._all if mate.is_awaited and mate.heard.end]
-        return min(ends, default=0)

@@ -13,7 +13,6 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.processes import heartbeats, wires
 from gridsieve.engine.live.processes.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overload
 from gridsieve.engine.live.processes.clock import SharedClock
@@ -21,13 +20,7 @@ from gridsieve.engine.live.processes.heartbeats import Heartbeats
 from gridsieve.engine.live.processes.link_end import LinkEnd
 from gridsieve.engine.live.processes.lockstep import Lockstep
 from gridsieve.engine.live.processes.observer import Observer
-from gridsieve.engine.live.processes.status import (
-    BACKUP,
-    BACKUP_INCARNATION,
-    BEHIND,
-    DONE,
-    StatusPages,
-)
+from gridsieve.engine.live.processes.status import BEHIND, DONE, StatusPages
 from gridsieve.records.observations import MonitorGap
 from gridsieve.system import kernel
 
@@ -64,8 +57,6 @@ class Monitor:
         self._send_any = self.send_setpoints = send
         self.heartbeats: Heartbeats | None = None
         self.lockstep: Lockstep | None = None  # where time waits for other hosts
-        self.backups: list[int] = []
-        self.orders: OrderReader | None = None  # only for the moves of other hosts
         self.repins = False
         self._look_at: i64 = 0
         self._beat = -math.inf  # the last, where time waits
@@ -147,7 +138,7 @@ class Monitor:
         if self.heartbeats is None:
             return []
         position = min(clock.front(), float(clock.end - 1))
-        return self.heartbeats.beat(beat, position, clock.period, clock.end)
+        return self.heartbeats.beat(beat, position)
 
     def _take(self, datagrams: list[bytes]) -> None:
         clock, beats = self._clock, self.heartbeats
@@ -169,16 +160,11 @@ class Monitor:
             self._observer.unsent(round, error)
 
     def _look(self, beat: i64, round: i64) -> None:
-        if self.orders is not None:
-            self.orders.read(self._clock.orders)
         if self.repins and round >= self._look_at:
             self._look_at = round + _LOOK_ROUNDS
             self._repin(round, self._pages.take(BEHIND))
         if self.heartbeats is not None:
             self.heartbeats.review(beat if self.lockstep is None else round, False)
-            host, incarnation = self.heartbeats.backup(beat, self.backups)
-            self._pages.set(self._worker, BACKUP, float(host))
-            self._pages.set(self._worker, BACKUP_INCARNATION, float(incarnation))
 
     def _done(self, rounds: i64) -> i64:
         if self.heartbeats is not None and rounds >= self._clock.end:

@@ -40,18 +40,15 @@ class LinkEndConfig(NamedTuple):
     workers: list[int]
     lines: list[int]
 
-    def end(self, slot: int, incarnation: int | None) -> LinkEnd:
+    def end(self, slot: int, is_warm_up: bool) -> LinkEnd:
         sizes = list(map(frame_size, self.lines))
-        return LinkEnd(self.link.link(incarnation), slot, self.phase, self.workers, sizes)
+        return LinkEnd(self.link.link(is_warm_up), slot, self.phase, self.workers, sizes)
 
 
 class MonitorConfig(NamedTuple):
     host: int
-    address: str  # that it binds
     ends: list[LinkEndConfig]
-    peers: dict[int, Address]  # their monitors, by host
-    cell: list[int]  # the hosts that share its time
-    backups: list[int]
+    peers: dict[int, Address]  # the monitors of the other hosts of its cell
     heartbeat_key: bytes
     cores: list[int]  # of the controllers, by worker; none if they are not pinned
     far_holds: list[Hold] | None  # of plants elsewhere, where time waits for other hosts
@@ -62,13 +59,13 @@ class MonitorConfig(NamedTuple):
         go_first()
         clock = SharedClock(shared.clock, writable=True)
         pages = StatusPages(shared.pages, 0, birth.worker + 1)
-        addresses = [*(end.link.far for end in self.ends), *list(self.peers.values()) * 2]
-        port, reader = connect(birth, shared, addresses)
+        addresses = [*(end.link.far for end in self.ends), *self.peers.values()]
+        port, _ = connect(birth, shared, addresses)
         observer = shared.observer(birth.worker)
 
-        def monitor(observer: Observer, incarnation: int | None) -> Monitor:
-            ends = [config.end(slot, incarnation) for slot, config in enumerate(self.ends)]
-            overload = Overload(self.cores, incarnation or 0)
+        def monitor(observer: Observer, first: int | None) -> Monitor:
+            ends = [config.end(slot, first is None) for slot, config in enumerate(self.ends)]
+            overload = Overload(self.cores, first or 0)
             return Monitor(
                 clock, pages, birth.worker, port.receive, port.send, observer, ends, overload
             )
@@ -84,16 +81,7 @@ class MonitorConfig(NamedTuple):
         real.repins = not clock.waits
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
-
-            def aim(host: int, bound: str, round: int) -> None:
-                """Try its addresses in turn: behind NAT, the one that it binds is of no use."""
-                moves = (move.address for move in reader.moves if move.host == host)
-                known = [self.peers[host].ip, *moves, *{bound} - {"0.0.0.0"}]
-                port.move(slots[host] + len(slots), known[round % len(known)])
-
-            real.heartbeats = Heartbeats(
-                self.host, self.address, clock.first, slots, self.heartbeat_key, observer, aim
-            )
+            mates = None
             if self.far_holds is not None:
                 barriers = {
                     one.phase: one.barrier(clock, pages, observer) for one in self.far_holds
@@ -102,17 +90,17 @@ class MonitorConfig(NamedTuple):
                 real.lockstep = Lockstep(
                     clock, pages, birth.worker, observer, mates, self.phases, far
                 )
-                real.send_setpoints = Outlet(port.send, clock, [one.seat for one in addresses]).send
-            real.heartbeats.share_time(self.cell, real.lockstep and real.lockstep.mates)
-            real.backups, real.orders = self.backups, reader
+                real.send_setpoints = Outlet(port.send, clock, [one.host for one in addresses]).send
+            real.heartbeats = Heartbeats(
+                self.host, clock.first, slots, self.heartbeat_key, observer, mates
+            )
         real.run(min(now, clock.first), NEVER)
 
     def _far_plants(
         self, clock: SharedClock, ends: list[LinkEnd], barriers: dict[float, Barrier]
     ) -> tuple[Mates, list[FarPlant]]:
         """No two plant processes have one phase."""
-        seats = {host: peer.seat for host, peer in self.peers.items() if host in self.cell}
-        mates = Mates(seats, clock.period)
+        mates = Mates(list(self.peers), clock.period)
         homes = {end.phase: mates.by_host[end.link.far.host] for end in self.ends}
         return mates, [
             FarPlant(clock, homes[phase], [end for end in ends if end.phase == phase], barrier)

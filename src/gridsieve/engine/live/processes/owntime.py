@@ -6,7 +6,6 @@ while a thread or a process that it started still wants a core.
 
 import time
 from collections import deque
-from contextlib import suppress
 
 from gridsieve.system import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
@@ -59,13 +58,25 @@ class Background:
         self.seconds = 0.0  # of them all, since the round before
         self._cpu_s: dict[int, float] = {}  # by process, at the last look
         self._unsearched = 0  # rounds until it looks for processes that others started
+        self._searched_at: list[int | None] = [None, None]  # the newest pid, at the last two
 
-    def goes_on(self, period: float) -> bool:
-        """Call this once in each round, when the controller has ended that."""
+    def goes_on(self, period: float, newest_pid: int | None) -> bool:
+        """Call this once in each round, when the controller has ended that.
+
+        While no process starts on the machine, the family cannot grow. One search is not enough
+        to know it, as a process has its id a moment before it can be found.
+        """
         self.seconds, self._unsearched = 0.0, self._unsearched - 1
         is_quiet = self._count(list(self._cpu_s)) and self.seconds < QUIET * period
+        if is_quiet and newest_pid is not None and self._searched_at == [newest_pid, newest_pid]:
+            return False
         is_known = self._cpu_s.keys() >= kernel.children(self.pid, self.pid)
-        return not (is_quiet and is_known and self._unsearched > 0) and self.look()
+        if is_quiet and is_known and self._unsearched > 0:
+            return False
+        is_busy = self.look()
+        is_settled = self._unsearched > 0 and not is_busy
+        self._searched_at = [self._searched_at[1], newest_pid if is_settled else None]
+        return is_busy
 
     def look(self) -> bool:
         """Whether any of them has a core or waits for one."""
@@ -83,10 +94,12 @@ class Background:
         """False if one has ended. What they spent before the first count was their start-up."""
         before, self._cpu_s = self._cpu_s, {}
         for pid in family:
-            with suppress(OSError):
-                self._cpu_s[pid] = kernel.cpu_seconds(pid)
-        if before:
-            self.seconds += sum(now - before.get(pid, 0.0) for pid, now in self._cpu_s.items())
+            try:
+                self._cpu_s[pid] = now = kernel.cpu_seconds(pid)
+            except OSError:
+                continue
+            if before:
+                self.seconds += now - before.get(pid, 0.0)
         return len(self._cpu_s) == len(family)
 
 

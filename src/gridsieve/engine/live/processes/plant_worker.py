@@ -90,17 +90,15 @@ class PlantConfig(NamedTuple):
             for number, area in zip(self.parts, self.tapes, strict=True)
         }
 
-        def loop(plants: dict[int, Plant], incarnation: int | None) -> PlantLoop:
+        def loop(plants: dict[int, Plant], is_warm_up: bool) -> PlantLoop:
             workers = iter(self.workers)
             terminals = [
-                Terminal(
-                    plant, index, next(workers), None if incarnation is None else tapes[number]
-                )
+                Terminal(plant, index, next(workers), None if is_warm_up else tapes[number])
                 for number, plant in plants.items()
                 for index in range(len(plant.setpoints))
             ]
             links = [
-                (config.link(incarnation), [terminals[number] for number in numbers])
+                (config.link(is_warm_up), [terminals[number] for number in numbers])
                 for config, numbers in self.links
             ]
             own = list(plants.values())
@@ -112,7 +110,7 @@ class PlantConfig(NamedTuple):
         if shared.warm_up:
             stand_ins = {at: Plant(calm(part), part.islands[0]) for at, part in self.parts.items()}
             play_warm_up(
-                pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], no_orders)
+                pages, birth.worker, shared, partial(loop(stand_ins, True).run, [], no_orders)
             )
         clock.read()
         self._obey(plants, tapes, reader, Observer(len, shared.address), clock.orders, 0)
@@ -125,15 +123,15 @@ class PlantConfig(NamedTuple):
         for tape in tapes.values():
             tape.add(operation(SKIP, clock.first))
         obey = partial(self._obey, plants, tapes, reader, observer)
-        real = loop(plants, clock.first)
+        real = loop(plants, False)
         real.on_rig = any(part.rig for part in self.parts.values())
         if self.hold is not None:
             clock.plant = self.hold.number
             real.barrier = self.hold.barrier(clock, pages, observer)
         if self.hold is not None and self.links:
-            seats = [config.far.seat for config, _ in self.links]
+            seats = [config.far.host for config, _ in self.links]
             monitor = StatusPages(shared.pages, self.monitor, 1)
-            real.far = FarControllers(clock, monitor, self.phase, real.links(), seats)
+            real.far = FarControllers(monitor, self.phase, real.links(), seats)
             real.send = Outlet(port.send, clock, seats).send
         rounds = min(part.rounds for part in self.parts.values())
         stepped = real.run(rings, obey, clock.first, rounds)
@@ -178,6 +176,6 @@ class PlantConfig(NamedTuple):
             orders = [order for order in new if island in order.events]
             for order in orders:
                 for number, rank, event in order.events[island]:
-                    tapes[island].add(record(Order(number, str(rank), event)))
+                    tapes[island].add(record(Order(number, rank, event)))
                     plant.apply(rank, event)
             tell_read(observer, self.parts[island].islands[0].name, orders, round)

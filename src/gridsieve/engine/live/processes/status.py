@@ -27,17 +27,13 @@ BEHIND: Final = 5  # the most rounds by which it was late, since the monitor too
 # Of a controller. What changes in every round shares one cache line.
 WOKE: Final = 6  # when it began the round that it is in, on the monotonic clock; 0 between two
 CPU: Final = 7  # its process's CPU seconds shortly before that round
-WRITTEN: Final = 8  # when its disk last changed
 SKIPPING: Final = 9  # the last round that it was too late for, plus one
 OVERRUN: Final = 10  # its own seconds in a round that it overran, until the cell is taken
 HOME: Final = 11  # the core that the launcher has dealt it, or a plant process
 REAL_COST: Final = 11  # in strict time instead: its mean CPU seconds, if it has a user's policy
-# Of the monitor, in place of those.
-BACKUP: Final = 10  # the host that is to keep a copy of the log
-BACKUP_INCARNATION: Final = 11
+# Of the monitor.
 LAGGARD: Final = 16  # the other host of its cell that holds time up, plus one
-MATES_END: Final = 17  # the first round that one of those is not to run; 0 if none has said
-ANSWERED: Final = 18  # and on, by seat: the position before which that host sends no more setpoints
+ANSWERED: Final = 17  # and on, by seat: the position before which that host sends no more setpoints
 # A controller's fork server writes these.
 PID: Final = 12
 PAUSED: Final = 13  # 1 while an event has it paused

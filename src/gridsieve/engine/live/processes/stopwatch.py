@@ -9,11 +9,15 @@ import time
 from contextlib import suppress
 from typing import Final, final
 
+from mypy_extensions import i64
+
+from gridsieve._native import syscalls
 from gridsieve.engine.live.processes.status import CPU, OVERRUN, REAL_COST, StatusPages
 from gridsieve.system import kernel
 
 _UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep
+_take_sigcont: Final = syscalls.take_sigcont
 
 
 @final
@@ -25,32 +29,40 @@ class Sleeper:
 
     def __init__(self, store_thread: int) -> None:
         self._store_thread = store_thread
-        self._threads: list[int] = []
+        self._threads: list[int] = []  # but for the calling one
+        self._schedstat = -1  # of that one, open for as long as the process lives
+        self._knows_threads = False
         self._began = self._waited_s = 0.0
-        self._sleeps = 0
+        self._sleeps: i64 = 0
+        self._count_sleeps, self._read_waits = syscalls.sleeps, syscalls.waited_s
+        self._now = time.monotonic
+        with suppress(OSError):  # this kernel does not tell
+            self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
 
     def start(self) -> None:
-        if not self._threads:
+        if not self._knows_threads:
             with suppress(OSError):  # one has just ended
-                self._threads = list(kernel.threads(os.getpid()) - {self._store_thread})
-        signal.sigtimedwait([signal.SIGCONT], 0)
-        self._sleeps, self._waited_s, self._began = (
-            kernel.sleeps(),
-            self._waits_s(),
-            time.monotonic(),
-        )
+                pid = os.getpid()
+                self._threads = list(kernel.threads(pid) - {pid, self._store_thread})
+                self._knows_threads = True
+        _take_sigcont()
+        self._sleeps, self._waited_s = self._count_sleeps(), self._waits_s()
+        self._began = self._now()
 
     def seconds(self) -> float:
         """Since the start, less the waits for a core. 0 if it has not slept, or was stopped."""
-        lasted_s, has_slept = time.monotonic() - self._began, kernel.sleeps() > self._sleeps
+        lasted_s, has_slept = self._now() - self._began, self._count_sleeps() > self._sleeps
         waited_s = max(0.0, self._waits_s() - self._waited_s)
-        self._threads = []  # it may have started others
+        self._knows_threads = False  # it may have started others
         return (
             lasted_s - waited_s if has_slept and signal.SIGCONT not in signal.sigpending() else 0.0
         )
 
     def _waits_s(self) -> float:
-        return sum([kernel.waited_s(thread) for thread in self._threads], 0.0)
+        waited_s: float = self._read_waits(self._schedstat)
+        for thread in self._threads:
+            waited_s += kernel.waited_s(thread)
+        return waited_s
 
 
 @final
@@ -98,12 +110,13 @@ class CostMeter:
         self._rounds, self._rest_s = 0, 0.0
         self._inbox_s = self._inboxes_s = 0.0  # in this round, and in all that count
         self._uncounted = 0  # of the messages that were judged
+        self._cpu_s = time.process_time
 
     def begin_inbox(self) -> None:
-        self._inbox_s = -time.process_time()
+        self._inbox_s = -self._cpu_s()
 
     def end_inbox(self) -> None:
-        self._inbox_s += time.process_time()
+        self._inbox_s += self._cpu_s()
 
     def end_round(self, round: int, judged: int) -> None:
         """``judged`` counts the messages since its start."""
@@ -117,6 +130,6 @@ class CostMeter:
             )
         else:
             self._uncounted = judged
-        now_s = time.process_time()
+        now_s = self._cpu_s()
         self._last_s = now_s - self._ended_s - self._inbox_s if self._last >= 0 else 0.0
         self._last, self._ended_s = round, now_s

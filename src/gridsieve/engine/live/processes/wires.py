@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 # Round + 1, four readings, the limits' and contacts' bits, three ripples; after the lines, the sum.
 _FIELDS: Final = 10
 COMMAND_SIZE: Final = 16
-_HEADER: Final = 24  # the link's number, the round, and the sender's incarnation
+_HEADER: Final = 16  # the link's number and the round
 _TAG: Final = 12
 
 Send = Callable[[list[tuple[int, bytes]], list[memoryview]], None]  # as ``Port.send``
@@ -93,18 +93,15 @@ class PlantLink:
     A command is shorter than any frame, so neither can be sent back as the other.
     """
 
-    def __init__(self, number: i64, key: bytes, incarnation: i64) -> None:
+    def __init__(self, number: i64, key: bytes) -> None:
         self.number = number
         self._keyed = blake2s(key=key, digest_size=_TAG)
         self.newest: i64 = -1  # the latest round received
-        self._incarnation = incarnation
-        self._far_incarnation: i64 = 0
 
     def seal(self, round: i64, payload: bytes) -> bytes:
         out = BytesWriter()
         write_i64_le(out, self.number)
         write_i64_le(out, round)
-        write_i64_le(out, self._incarnation)
         out.write(payload)
         body = out.getvalue()
         return body + self._tag(body)
@@ -114,10 +111,9 @@ class PlantLink:
         if len(datagram) != _HEADER + size + _TAG or read_i64_le(datagram, 8) <= self.newest:
             return None
         body = datagram[:-_TAG]
-        superseded = read_i64_le(body, 16) < self._far_incarnation
-        if superseded or not compare_digest(self._tag(body), datagram[-_TAG:]):
+        if not compare_digest(self._tag(body), datagram[-_TAG:]):
             return None
-        self.newest, self._far_incarnation = read_i64_le(body, 8), read_i64_le(body, 16)
+        self.newest = read_i64_le(body, 8)
         return body[_HEADER:]
 
     def _tag(self, body: bytes) -> bytes:

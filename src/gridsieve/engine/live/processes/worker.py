@@ -38,10 +38,9 @@ COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
 
 
 class Address(NamedTuple):
-    host: int
+    host: int  # its seat in the cell
     ip: str
     port: int
-    seat: int = 0  # its host's place in its cell
 
 
 class Hold(NamedTuple):
@@ -93,15 +92,13 @@ class LinkConfig(NamedTuple):
     key: bytes
     warm_up_key: bytes
 
-    def link(self, incarnation: int | None) -> PlantLink:
-        """With no incarnation, for the warm-up."""
-        key = self.warm_up_key if incarnation is None else self.key
-        return PlantLink(self.number, key, incarnation or 0)
+    def link(self, is_warm_up: bool) -> PlantLink:
+        return PlantLink(self.number, self.warm_up_key if is_warm_up else self.key)
 
 
 def connect(birth: Birth, shared: Shared, addresses: list[Address]) -> tuple[Port, OrderReader]:
     port = Port(birth.socket, [(one.ip, one.port) for one in addresses])
-    return port, OrderReader(shared.orders, port, [one.host for one in addresses])
+    return port, OrderReader(shared.orders)
 
 
 def tell_read(observer: Observer, name: str, orders: list[Order], round: int) -> None:

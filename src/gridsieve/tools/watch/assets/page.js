@@ -58,10 +58,10 @@ function go(name) {
   interrupt();
 }
 
-// Each cell has a section, with the tiles of its islands.
+// Each host has a section, with the tiles of its islands.
 function showCells() {
   const nav = $("nav");
-  if (nav.children.length !== fleet.cells.length) {
+  if (nav.dealt !== (nav.dealt = JSON.stringify(fleet.cells.map((cell) => cell.islands)))) {
     const tile = (place) => (tiles[place] ??= make("button", ""));
     const section = ({ islands }) => make("section", "", make("p", "", make("b", ""), make("span", "")), make("div", "tiles", ...islands.map(tile)));
     nav.replaceChildren(...fleet.cells.map(section));

@@ -1,0 +1,299 @@
+"""The record of a run, held against each promise. Only documented files are read."""
+
+import json
+import shutil
+import tomllib
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+import pyarrow.parquet as pq
+from fleet import S3_SECRET, until
+
+LONGEST_GAP = 200
+FLAWS_SHOW_BY = 760
+
+
+def gist(verdict):
+    return [verdict.get(key) for key in ("status", "promises", "rounds_run")]
+
+
+def breaks(verdict):
+    return {
+        (promise, island["name"])
+        for island in verdict["islands"]
+        for promise, word in island["promises"].items()
+        if word == "broken"
+    }
+
+
+def island_of(node):
+    return node.split("/")[0]
+
+
+def islands_of(event):
+    return {island_of(one) for one in event.get("nodes") or [a for a, _ in event["lines"]]}
+
+
+class Record:
+    """Each method whose name begins with `check` yields the ways in which one promise failed."""
+
+    def __init__(self, story):
+        self.story, self.plan, self.fleet = story, story.plan, story.fleet
+        self.root, self.desk = self.fleet.root, self.fleet.root / "desk"
+        self.lines = [line for command in self.fleet.runs for line in command.feed]
+        self.figures = Counter()
+
+    def complaints(self):
+        yield from (("ends", words) for words in self.story.complaints)
+        yield from (("terminal", words) for words in self.terminals())
+        for command in self.fleet.runs:
+            if command.is_alive():
+                command.kill()
+        finished = [
+            command.home / "run"
+            for command in self.fleet.runs
+            if "promises" in command.answer and command.status >= 0
+        ]
+        if self.plan.ending == "gather":
+            finished = [self.desk / "gathered"]
+            self.gather(finished[0])
+        if not finished:
+            self.figures["no folder at first"] += 1
+            if not self.story.has_verdict() and self.story.is_promised:
+                yield "one_verdict", "no host gave a verdict"
+            finished = [self.ask_again()]
+        self.folder = finished[-1]
+        if not (self.folder / "manifest.sha256").exists():
+            yield "one_verdict", "no run folder was made"
+            return
+        self.verdict = json.loads((self.folder / "summary.json").read_text())
+        if "--no-tables" in self.plan.options and self.plan.ending != "gather":
+            gathered = self.gather(self.folder)
+            if gist(gathered) != gist(self.verdict):
+                yield (
+                    "gather",
+                    f"{gist(self.verdict)} became {gist(gathered)} {gathered.get('error')}",
+                )
+                return
+        self.info = json.loads((self.folder / "run.json").read_text())
+        self.events = tomllib.loads((self.folder / "scenario.toml").read_text())["event"]
+        self.ends = dict.fromkeys(self.plan.islands, self.info["rounds_run"])
+        self.ends |= self.info.get("island_rounds", {})
+        self.figures["verdict " + self.verdict["status"]] += 1
+        self.figures["epochs"] += sum(len(cell["epochs"]) for cell in self.info["cells"])
+        names = [name for name in vars(Record) if name.startswith("check_")]
+        if not self.story.is_promised and self.verdict["inconclusive"]:
+            self.figures["inconclusive after more than is promised"] += 1
+            names = ["check_one_verdict", "check_verify", "check_truth", "check_shown_breaks"]
+        if self.plan.ending == "gather":
+            unpromised = ["check_conclusive", "check_orders", "check_events"]
+            names = [name for name in names if name not in unpromised]
+            if self.verdict["status"] == "held":
+                yield "truth", "a run that was cut short is held"
+        for name in names:
+            yield from ((name.removeprefix("check_"), words) for words in getattr(self, name)())
+
+    def gather(self, folder):
+        store = ["--store", self.fleet.place] if self.fleet.place else []
+        parts = [] if store else sorted(set(self.root.glob("machine-*/run")) - {folder})
+        return self.fleet.do(self.desk, "gather", folder, *parts, *store).answer
+
+    def ask_again(self):
+        """The host that told the verdict was killed, so its user gives the command again."""
+        self.story.resume(anew=False)
+        if self.plan.stops:
+            self.story.order("stop")
+        until(lambda: not self.fleet.alive(), 90)
+        for command in self.fleet.runs:
+            command.kill()
+        return self.fleet.home(0) / "run"
+
+    def rows(self, table, *columns, folder=None):
+        file = (folder or self.folder) / f"{table}.parquet"
+        return pq.read_table(file, columns=list(columns) or None).to_pylist()
+
+    def terminals(self):
+        for command in self.fleet.commands:
+            said = command.read("err") + command.read("out") + command.read("jsonl")
+            if "Traceback" in said or "internal error" in said or S3_SECRET in said:
+                yield f"{command.stem.name} printed a traceback or a key: {said[-300:]}"
+        for command in self.fleet.runs:
+            if not command.harmed and command.status and "promises" not in command.answer:
+                yield f"{command.stem.name} gave up with {command.status}: {command.answer}"
+
+    def check_one_verdict(self):
+        told = [line for line in self.lines if line["type"] == "verdict"]
+        told += [one.answer for one in self.fleet.runs if "promises" in one.answer]
+        told += [json.loads(f.read_text()) for f in self.root.glob("machine-*/run/summary.json")]
+        for other in told:
+            if gist(other) != gist(self.verdict):
+                yield f"{gist(other)} was told beside {gist(self.verdict)}"
+        status = {"held": 0, "broken": 1}.get(self.verdict["status"], 3)
+        for one in self.fleet.runs:
+            if "promises" in one.answer and one.status >= 0 and one.status != status:
+                yield f"{one.stem.name} exited with {one.status}"
+
+    def check_verify(self):
+        copy = shutil.copytree(self.folder, self.desk / "copy", ignore=lambda *_: ["control"])
+        again = self.fleet.do(self.desk, "verify", copy).answer
+        keys = ["status", "promises"] if self.info.get("thinned") else self.verdict
+        self.figures["thinned"] += bool(self.info.get("thinned"))
+        for key in keys:
+            if again.get(key) != self.verdict[key]:
+                yield f"{key}: {str(self.verdict[key])[:300]} became {str(again.get(key))[:300]}"
+
+    def check_store_alone(self):
+        if self.fleet.place:
+            again = self.fleet.do(self.desk, "gather", "anew", "--store", self.fleet.place).answer
+            if gist(again) != gist(self.verdict):
+                yield f"gather --store gave {gist(again)} {again.get('error')}"
+
+    def check_conclusive(self):
+        if self.story.is_promised and (self.verdict["inconclusive"] or self.verdict["errors"]):
+            yield str(self.verdict["inconclusive"][:3] + self.verdict["errors"][:2])
+
+    def check_truth(self):
+        """The same events without a fault, on the virtual engine, say what is sound."""
+        shutil.copy(self.folder / "scenario.toml", self.root / "calm.toml")
+        words = ["--engine", "virtual", "--no-report", "--rounds", max(self.ends.values())]
+        words += ["--set", "disk_budget_gb=unset", "--workers", 1]
+        calm = self.fleet.do(self.desk, "run", self.root / "calm.toml", "--out", "calm", *words)
+        if "findings" not in calm.answer:
+            yield f"no calm run: {calm.answer}"
+            return
+        expected, found = breaks(calm.answer), breaks(self.verdict)
+        for promise, island in found - expected:
+            if island not in self.plan.flawed:
+                words = [one["words"] for one in self.verdict["findings"][promise]["violations"]]
+                yield f"{island} is sound, but broke {promise}: {words[:2]}"
+        for island in {island for _, island in expected} & set(self.plan.flawed):
+            if self.ends[island] > FLAWS_SHOW_BY:
+                self.figures["flaws"] += 1
+                if not any(island == broken for _, broken in found):
+                    yield f"{island} is flawed, but not broken; the run is {self.verdict['status']}"
+        yield from self.loads()
+
+    def loads(self):
+        """At its end, each island must carry the load that the calm run carries then."""
+        power = defaultdict(lambda: [0.0, 0.0])
+        for side, folder in enumerate([self.folder, self.desk / "calm"]):
+            for row in self.rows("plant", "round", "node", "share", "voltage", folder=folder):
+                if row["round"] == self.ends[island_of(row["node"])] - 1:
+                    power[island_of(row["node"])][side] += row["share"] * row["voltage"]
+        late = {island_of(r["node"]) for r in self.rows("events") if self.is_recent(r)}
+        for island, (live, calm) in power.items():
+            if island not in [*self.plan.flawed, *late] and abs(live - calm) > 0.08:
+                yield f"{island} ends with a load of {live:.2f}, and {calm:.2f} without faults"
+
+    def is_recent(self, row):
+        return (row["until"] or row["round"]) > self.ends[island_of(row["node"])] - 170
+
+    def check_events(self):
+        ran = {(row["event"], island_of(row["node"])) for row in self.rows("events")}
+        for index, event in enumerate(self.events):
+            for island in islands_of(event):
+                if event["at"] < self.ends[island]:
+                    self.figures["events"] += 1
+                    if (index, island) not in ran:
+                        yield f"event {index} never ran on {island}: {event}"
+        if not self.plan.stops and set(self.ends.values()) != {self.plan.rounds}:
+            yield f"the islands ended at {self.ends}"
+
+    def check_orders(self):
+        ran = {row["event"] for row in self.rows("events")}
+        for event, command in self.story.sent:
+            self.figures["orders confirmed" if command.status == 0 else "orders refused"] += 1
+            wanted = {key: value for key, value in event.items() if key != "for"}
+            kept = [
+                index
+                for index, one in enumerate(self.events)
+                if wanted.items() <= one.items() and index >= len(self.plan.events)
+            ]
+            if command.status == 0 and not (kept == [command.answer["event"]] and kept[0] in ran):
+                yield f"confirmed {command.answer}, kept as {kept}, run: {ran >= set(kept)}"
+            if command.status != 0 and kept and "may" not in command.answer.get("error", "may"):
+                yield f"refused with {command.answer}, but kept as {kept}"
+
+    def check_rounds(self):
+        for table in ("rounds", "plant"):
+            seen = Counter((r["node"], r["round"]) for r in self.rows(table, "node", "round"))
+            if twice := [key for key, times in seen.items() if times > 1]:
+                yield f"{len(twice)} rows of {table} are there twice, from {twice[0]}"
+        for island, end in self.ends.items():
+            rounds = {round for node, round in seen if node == f"{island}/0"}
+            for first, last in self.info.get("thinned", {}).get(island, []):
+                rounds.update(range(first, last))
+            gaps = [(a + 1, b) for a, b in pairwise([-1, *sorted(rounds), end]) if b > a + 1]
+            self.figures["gaps"] += len(gaps)
+            self.figures["skipped rounds"] += sum(b - a for a, b in gaps)
+            is_excused = len(gaps) <= self.story.own_disks
+            if self.story.is_promised and (
+                not is_excused or any(b - a > LONGEST_GAP for a, b in gaps)
+            ):
+                yield f"the plant of {island} skipped {gaps}"
+
+    def check_shown(self):
+        marks = self.rows("verdicts")
+        kept = {(r["observer"], r["subject"], r["verdict"], r["round"]) for r in marks}
+        kept |= {(r["observer"], r["subject"], r["verdict"], r["synced_round"]) for r in marks}
+        changed = {(r["observer"], r["subject"], r["round"]) for r in marks}
+        begun = {(row["do"], row["node"]) for row in self.rows("events")}
+        for line in self.lines:
+            self.figures["shown " + line["type"]] += 1
+            if line["type"] in ("isolation", "mark"):
+                mark = line.get("mark", "hijacked")
+                key = line["observer"], line["subject"]
+                # The table has the last mark of a round, and the feed each one.
+                is_passing = mark != "hijacked" and (*key, line["round"]) in changed
+                if not is_passing and (*key, mark, line["round"]) not in kept:
+                    yield f"lost: {line}"
+            elif line.get("planned") and line["node"] and (line["kind"], line["node"]) not in begun:
+                yield f"shown, but never run: {line}"
+
+    def check_shown_breaks(self):
+        broken = breaks(self.verdict)
+        for line in self.lines:
+            if line["type"] == "broken" and (line["promise"], line["island"]) not in broken:
+                yield f"lost: {line}"
+
+    def check_isolations(self):
+        isolated, lifts = {}, defaultdict(list)
+        for row in self.rows("events"):
+            if row["do"] == "reinstate":
+                lifts[row["node"]].append(row["round"])
+        for row in sorted(self.rows("verdicts"), key=lambda row: row["round"]):
+            pair = row["observer"], row["subject"]
+            if row["observer"] in self.plan.liars:
+                continue
+            if row["verdict"] == "hijacked":
+                isolated.setdefault(pair, row["round"])
+            elif pair in isolated and row["round"] > isolated[pair]:
+                since = isolated.pop(pair)
+                if not any(since < at <= row["round"] for at in lifts[row["subject"]]):
+                    yield f"isolated in round {since}, and then {row}"
+        subjects = {subject for _, subject in isolated}
+        if honest := subjects - set(self.plan.liars):
+            yield f"honest nodes were isolated: {honest}"
+        for liar in sorted(subjects)[:1]:
+            if (answer := self.fleet.do(self.desk, "explain", self.folder, liar)).status:
+                yield f"explain {liar} exited with {answer.status}: {answer.read('out')[-300:]}"
+
+    def check_replay(self):
+        words = ["replay", self.folder, "--out", "again", "--trust-code"]
+        again = self.fleet.do(self.desk, *words).answer
+        if "replay" not in again:
+            yield f"refused: {again}"
+        elif again["replay"]["identical"]:
+            self.figures["replays identical"] += 1
+            if gist(again) != gist(self.verdict):
+                yield f"identical, but {gist(again)} {again['inconclusive'][:2]}"
+        elif self.plan.thinned and self.has_outrun_the_tape(again["replay"]):
+            self.figures["replays that end with a thinned tape"] += 1
+        elif self.plan.spread and self.story.done:
+            self.figures["spread replays that differ"] += 1
+        else:
+            yield str(again["replay"])
+
+    def has_outrun_the_tape(self, replay):
+        first = replay["first_difference"]
+        return [island_of(first["node"]), first["round"]] in [s[:2] for s in replay["lost_rounds"]]

@@ -1,0 +1,96 @@
+"""How a host gets out of a run without leaving others in the lurch.
+
+After the verdict, the first host that is there makes the run folder, and the others stand by.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from msgspec import msgpack
+
+from gridsieve.engine.cluster.contacts import PING, Contacts, host_key
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.loop import each
+from gridsieve.ledger.state import KEEPERS, Ledger
+from gridsieve.ledger.transport import Call
+
+_VERDICT, _DISMISSAL = "verdict", "dismissal"
+NEEDED = "needed"  # the topic by which a host that has left asks whether its disk may go
+_PING_S, _LOOK_S = 0.5, 0.1
+
+
+class Parting:
+    def __init__(
+        self, hosts: Hosts, contacts: Contacts, ledger: Ledger, read: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._hosts, self._contacts, self._ledger, self._read = hosts, contacts, ledger, read
+        self.dismissed_by: int | None = None  # the host that has made the folder
+        self._dismissed = asyncio.Event()
+        contacts.handlers |= {_VERDICT: self._hear_verdict, _DISMISSAL: self._hear_dismissal}
+
+    async def hand_over(self) -> None:
+        """Go on voting until others have taken this host's votes, and have copies of its logs."""
+        ledger, host = self._ledger, host_key(self._hosts.here)
+        while True:
+            ring = [writer.index for writer in ledger.live(host)]
+            neighbors = sorted({*ring[:KEEPERS], *ring[-KEEPERS:]} - {self._hosts.here})
+            is_voter = host in (voter.host for voter in ledger.voters[-1])
+            is_needed = is_voter and ledger.voters[-1] != ledger.wanted_voters()
+            if not (is_needed or await self._contacts.any_says(neighbors, NEEDED, host.encode())):
+                return
+            await asyncio.sleep(_LOOK_S)
+            with suppress(OSError):
+                await self._read()
+
+    async def announce(self) -> None:
+        """Have all read the ledger, while this host's disk is there to read it from."""
+        await self._tell_all(_VERDICT)
+
+    async def dismiss(self) -> None:
+        await self._tell_all(_DISMISSAL)
+
+    async def stand_by(self, wait_s: float) -> None:
+        """Until it is dismissed, or the hosts before it are gone."""
+        live = {writer.index for writer in self._ledger.live()}
+        if self._contacts.writer not in self._ledger.writers:  # it was started for host 0's sake
+            live.add(0)
+        for senior in sorted(one for one in live | {0} if one < self._hosts.here):
+            await self._attend(senior, wait_s if senior in live else 0.0)
+
+    async def _attend(self, senior: int, wait_s: float) -> None:
+        now = asyncio.get_running_loop().time
+        heard = now()
+        while not self._dismissed.is_set():
+            try:
+                await self._contacts.call(senior, Call(PING, b""))
+                heard = now()
+            except OSError:
+                if now() - heard >= wait_s:
+                    break
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._dismissed.wait(), _PING_S)
+
+    async def _tell_all(self, topic: str) -> None:
+        """Those that were fenced may be gone for good, so none of them is waited for long."""
+        live = {writer.index for writer in self._ledger.live()}
+        call = Call(topic, msgpack.encode((self._ledger.start.author, self._hosts.here)))
+
+        async def tell(index: int) -> None:
+            with suppress(OSError):
+                async with asyncio.timeout(None if index in live else _PING_S):
+                    await self._contacts.call(index, call)
+
+        await each(sorted({*self._hosts.others, *live} - {self._hosts.here}), tell)
+
+    async def _hear_verdict(self, _: bytes) -> bytes:
+        await self._read()
+        return b""
+
+    async def _hear_dismissal(self, body: bytes) -> bytes:
+        run, sender = msgpack.decode(body, type=tuple[str, int])
+        await self._read()
+        if self._ledger.verdict is not None and self._ledger.start.author == run:
+            self.dismissed_by = sender
+            self._dismissed.set()
+        return b""

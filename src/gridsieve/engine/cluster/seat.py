@@ -1,0 +1,495 @@
+"""A host's seat in a run, on one machine too: its store, and its member of the ledger.
+
+Those live on the hosts' loop. The calls here block, and any other thread may make them.
+"""
+
+import asyncio
+import os
+import time
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+from threading import local
+from typing import TypeVar
+
+from gridsieve import plugins
+from gridsieve.control.law import LAW
+from gridsieve.engine.cluster import terms
+from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
+from gridsieve.engine.cluster.holdings import AT_WORK
+from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts, kind_of_store
+from gridsieve.engine.cluster.inputs import Inputs
+from gridsieve.engine.cluster.joining import Joining
+from gridsieve.engine.cluster.loop import Job, Loop, Tasks
+from gridsieve.engine.cluster.parting import NEEDED, Parting
+from gridsieve.engine.cluster.stores import open_store
+from gridsieve.errors import InputError, MachineError, Superseded
+from gridsieve.ledger.entries import Entry, Order, Segment, Start, Takeover, Verdict
+from gridsieve.ledger.log import Report, is_ended, read_segment
+from gridsieve.ledger.member import Duty, Member, Settings, read
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged, Name
+from gridsieve.ledger.transport import TIMEOUT_S, Call
+from gridsieve.records.log import run_id
+from gridsieve.records.mark import Mark
+from gridsieve.records.mirror import read_ledger
+from gridsieve.records.raw import FOLDER, OUTPUTS
+from gridsieve.scenario.model import Scenario
+from gridsieve.system import cgroups
+from gridsieve.system.version import build
+
+CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs/performance.md
+# Hosts over which --spread deals an island, if the numbers work out. A host runs a monitor for
+# each owner in its crew, so crews are smaller if all hosts own islands: see journal/helpers.md.
+CREW, CREW_OF_OWNERS = 8, 4
+_REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
+_THINNING_S = 2.0
+_READ_AHEAD = 8  # segments
+_LOOK_S, _RETRY_S = 0.05, 0.25
+
+Result = TypeVar("Result")
+
+
+class Seat:
+    """It has no thread, socket or file until ``join``, so that its user can fork first."""
+
+    member: Member
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        out: Path,
+        folder: Path,
+        hosts: Hosts,
+        secret: bytes,
+        *,
+        slowdown: float | None = None,
+        resumes: bool = False,
+    ) -> None:
+        self.out, self.folder, self.hosts = out.absolute(), folder.absolute(), hosts
+        self.secret, self.resumes, self.alone = secret, resumes, hosts.is_alone
+        self.names = hosts.names
+        self.index, self.name = hosts.here, hosts.names[hosts.here].rpartition("@")[2]
+        self.address = "127.0.0.1" if self.alone else hosts.addresses()[self.index]
+        self.first_port = 0 if self.alone else hosts.port + 1
+        self.wait_s, self.silence_s = hosts.wait_s or START_S, hosts.wait_s or SILENCE_S
+        crew = CREW if len(scenario.islands) < len(hosts.names) else CREW_OF_OWNERS
+        self.spread = crew if hosts.spread else 1
+        self.tend: Callable[[], None] = lambda: None  # ``check`` calls it
+        self.loop = Loop()
+        self.makes_folder = not hosts.is_guest  # another host does only once it has stood by
+        self.is_leaving = False
+        self.has_run = False  # a round
+        self.given_out, self._scenario = out, scenario
+        self._inputs: Inputs | None = None
+        if (copy := plugins.current()) and (resumes or hosts.store or not self.alone):
+            copy.recall_outputs(self.folder / FOLDER / OUTPUTS)
+            self._inputs = Inputs(copy, seals=not self.alone)
+        self._terms = terms.of(scenario, slowdown, None if self.alone else hosts.spread)
+        self._terms[terms.STORE] = kind_of_store(hosts)
+        self._ledger, self._copies = Ledger(), local()
+        self.contacts = Contacts(hosts, secret, self._ledger)
+        self.serve(AT_WORK, lambda _: YES if self.has_joined and not self.member.trouble else NO)
+        self.contacts.handlers[NEEDED] = self._tell_need
+        self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
+        self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
+        self._joining: Joining | None = None
+        self._running: Job[None] | None = None
+        self._duties: tuple[object, dict[int, Duty]] = None, {}
+        self._fetches: list[Job[str | None]] = []
+        self._missed: dict[Name, float] = {}  # since when
+
+    @property
+    def has_joined(self) -> bool:
+        return self._running is not None
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self._ledger.entries)
+
+    @property
+    def has_verdict(self) -> bool:
+        return self._ledger.verdict is not None
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether any host has ended the start in which this one took part."""
+        return _REFUSAL in self._ledger.notes and self._is_founder()
+
+    @property
+    def is_calling_roll(self) -> bool:
+        return self._joining is not None and self._joining.is_calling_roll
+
+    @property
+    def run(self) -> str:
+        return self._ledger.start.author
+
+    @property
+    def writer(self) -> str:
+        return self.member.id
+
+    @property
+    def ledger(self) -> Ledger:
+        """The calling thread's own copy, which changes only when that thread asks for it."""
+        own: Ledger = vars(self._copies).setdefault("ledger", Ledger())
+        for entry in self._ledger.entries[len(own) :]:
+            own.apply(entry)
+        return own
+
+    @property
+    def count(self) -> int:
+        return self.member.log.count
+
+    @property
+    def synced(self) -> int:
+        return self.member.log.synced
+
+    @property
+    def confirmed(self) -> int:
+        return self.member.log.confirmed
+
+    @property
+    def trouble(self) -> OSError | None:
+        """Why the store lacks this writer's next segment."""
+        error = self.member.trouble
+        return error and ConnectionError(self._on_loop(self.contacts.explain, error))
+
+    def key(self, purpose: str) -> bytes:
+        return terms.key(self.secret, self.run, purpose)
+
+    def mark(self) -> Mark:
+        plug_ins, files = plugins.digests(self._scenario)
+        return Mark(
+            run=run_id(self.run).hex(),
+            hosts=self.hosts.names,
+            version=build(),
+            law=LAW,
+            plug_ins=plug_ins,
+            files=files,
+            secret=terms.check_value(self.secret, self.run),
+        )
+
+    def address_of(self, writer: str) -> str:
+        """Raises ``OSError`` if its name leads nowhere."""
+        index = self.ledger.writers[writer].index
+        if index == self.index:
+            return self.address
+        try:
+            return self.hosts.current_address_of(self._on_loop(self.contacts.name_of, index))
+        except InputError as error:
+            raise ConnectionError(str(error)) from None
+
+    def join(self, checks: Callable[[], None] = lambda: None) -> None:
+        """Begin the run, or go on with it as a new writer. One with a verdict is only read.
+
+        ``checks`` may raise, to end the wait.
+        """
+        if self._running is not None:
+            self._running.close()
+        with closing(self.loop.start(self._join())) as joining:
+            while not joining.is_done(_LOOK_S):
+                checks()
+                self.tend()
+            joining.result()
+        self._running = self.loop.start(self._take_part())
+
+    def check(self) -> None:
+        """Raises ``Superseded`` if this host is to join again, and else whatever has ended it."""
+        self.tend()
+        self._raise_what_ended_it()
+        for note in self._ledger.notes.get(_REFUSAL, []):
+            if self._is_founder():
+                index = self._ledger.writers[note.author].index
+                raise InputError(f"{self.hosts.label(index)}: {note.payload.decode()}")
+
+    def refuse(self, error: InputError) -> None:
+        """Before it leaves. If this host was to begin the run, no host does."""
+        if not (self.alone or self.has_run or self.is_refused) and self._is_founder():
+            why = str(error).encode(errors="replace")
+            note = self.member.note(_REFUSAL, lambda now: None if _REFUSAL in now.notes else why)
+            with suppress(OSError):
+                self.loop.run(note)
+                self.loop.run(self._parting.announce())
+
+    def stand_by(self) -> int | None:
+        """After the verdict. Returns the host that has made the folder. None: this one is to."""
+        with closing(self.loop.start(self._parting.stand_by(self.silence_s))) as waiting:
+            waiting.result()
+        return self._parting.dismissed_by
+
+    @contextmanager
+    def dismissing(self) -> Iterator[None]:
+        """The other hosts stand by during the block. If that fails, the next one stands in."""
+        self.loop.run(self._parting.announce())
+        yield
+        self.loop.run(self._parting.dismiss())
+
+    def close_store(self) -> None:
+        """Its files may then be removed. The host still takes calls."""
+        if self._running is not None:
+            self._running.close()
+        for job in self._fetches:
+            job.close()
+        self.loop.run(self._keeping.aclose())
+
+    def close(self) -> None:
+        self.close_store()
+        self.loop.run(self._listening.aclose())
+        self.loop.close()
+
+    def duties(self) -> dict[int, Duty]:
+        """They change only with the ledger, and a call on the loop costs two threads a wake."""
+        as_of, duties = self._duties
+        if as_of != (now := (self.writer, len(self._ledger))):
+            self._duties = now, (duties := self._on_loop(self.member.duties))
+        return duties
+
+    def helping(self) -> dict[int, tuple[int, str]]:
+        """The epoch and owner of each island of which this writer is to run a share."""
+        ledger = self.ledger
+        own = ledger.writers.get(self.writer)
+        islands = ((number, ledger.islands[number]) for number in sorted(own.helps if own else ()))
+        return {number: (one.epoch, one.owner) for number, one in islands if one.owner}
+
+    def cut(self, payload: bytes, reports: Iterable[Report] = ()) -> int:
+        told = list(reports)
+        self.has_run = self.has_run or any(one.rounds for one in told)
+        return self._on_loop(self.member.log.cut, payload, told)
+
+    def has_room(self) -> bool:
+        return self._on_loop(self.member.log.has_room)
+
+    def refresh(self) -> None:
+        """Read the store's ledger now."""
+        self.loop.run(self._read())
+
+    def order(self, id: str, make: Callable[[Ledger], tuple[list[int], bytes]]) -> Order:
+        """As ``Member.order``. ``make`` runs on the loop."""
+        try:
+            return self.loop.run(self.member.order(id, make))
+        except OSError as error:
+            raise ConnectionError(self._on_loop(self.contacts.explain, error)) from None
+
+    @contextmanager
+    def starting_plug_ins(self) -> Iterator[None]:
+        """After the block, raises ``InputError`` if they have read other files than the run's."""
+        if self._inputs is None:
+            yield
+            return
+        with self._inputs.starting():
+            yield
+        settling = self._inputs.settle(self.member, self.wait_s, is_founder=self._is_founder())
+        with closing(self.loop.start(settling)) as job:
+            while not job.is_done(_LOOK_S):
+                self._raise_what_ended_it()
+            self._raise_what_ended_it()
+            job.result()
+
+    def is_to_conclude(self) -> bool:
+        is_due = self.writer in self.ledger.writers and self.ledger.is_over()
+        return is_due and self._on_loop(self.member.is_to_conclude)
+
+    def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
+        return self.loop.run(self.member.conclude(payload, as_of))
+
+    def leave(self, wait_s: float) -> bool:
+        """After the last cut. False: the store still lacks some of what this disk has."""
+        assert self._running is not None
+        deadline, self.is_leaving = time.monotonic() + wait_s, True
+        self._on_loop(self.member.leave)
+        self._running.is_done(wait_s)
+        if self._needs is not None and not self.ledger.is_live(self.writer):
+            with closing(self.loop.start(self._parting.hand_over())) as handing_over:
+                handing_over.is_done(max(0.0, deadline - time.monotonic()))
+        return self.confirmed == self.count
+
+    def segment(self, writer: str, number: int) -> Segment:
+        return self.loop.run(read_segment(self.store, Name(writer, number)))
+
+    def counted_segment(self, writer: str, number: int) -> Segment:
+        """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
+        return self.loop.run(self._read_counted(Name(writer, number)))
+
+    def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
+        """Without the empty ones, with which a writer only shows that it lives."""
+        names = (Name(writer, number) for number in numbers)
+        reads = (self.loop.start(self._read_counted(name)) for name in names)
+        ahead = deque(islice(reads, _READ_AHEAD))
+        try:
+            while ahead:
+                if payload := ahead.popleft().result().payload:
+                    yield payload
+                ahead.extend(islice(reads, 1))
+        finally:
+            for job in ahead:
+                job.close()
+
+    def fetch(self, islands: Collection[int] | None) -> Job[str | None]:
+        """Begin to copy these islands' spans into this host's folder. It ends with what is lost."""
+
+        async def insist() -> str | None:
+            since = self._patience()
+            while True:
+                try:
+                    await self.store.fetch_spans(self._ledger, islands)
+                    return None
+                except OSError as error:
+                    if self._patience() > since + 2 * self.silence_s:
+                        return self.contacts.explain(error)
+                await asyncio.sleep(_RETRY_S)
+
+        self._fetches = [job for job in self._fetches if not job.is_done()]
+        self._fetches.append(job := self.loop.start(insist()))
+        return job
+
+    def length(self, writer: str, known: int = 0) -> int:
+        """How many segments its log has. A tombstone is none."""
+        length = self.loop.run(self.store.length(writer, known))
+        if length > known and self.loop.run(is_ended(self.store, writer, length)):
+            return length - 1
+        return length
+
+    def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
+        """It runs in a thread. What it raises is the caller's ``OSError``."""
+        self.contacts.handlers[topic] = lambda body: asyncio.to_thread(handler, body)
+
+    def call(self, writer: str, topic: str, body: bytes, timeout_s: float = TIMEOUT_S) -> bytes:
+        """It may arrive twice. Raises ``OSError`` if that writer is not there, or is silent."""
+        return self.loop.run(self.acall(writer, topic, body, timeout_s))
+
+    async def acall(
+        self, writer: str, topic: str, body: bytes, timeout_s: float = TIMEOUT_S
+    ) -> bytes:
+        if (known := self._ledger.writers.get(writer)) is None:
+            raise ConnectionError("this host has not heard of that one yet")
+        return await self.contacts.call(known.index, Call(topic, body, writer), timeout_s)
+
+    def _on_loop(self, function: Callable[..., Result], *arguments: object) -> Result:
+        async def call() -> Result:
+            return function(*arguments)
+
+        return self.loop.run(call())
+
+    def _raise_what_ended_it(self) -> None:
+        if self._running is not None and self._running.is_done():
+            self._running.result()
+
+    def _is_founder(self) -> bool:
+        """Whether this writer joined before any island was placed."""
+        own = self._ledger.writers.get(self.contacts.writer)
+        return own is not None and not _has_placed(self._ledger.entries[: own.joined])
+
+    def _patience(self) -> float:
+        """A clock that stands still while the store does not answer, for as long as that shows."""
+        return time.monotonic() if self.has_verdict else self.member.answered_s
+
+    async def _read_counted(self, name: Name) -> Segment:
+        try:
+            return await read_segment(self.store, name)
+        except OSError as error:
+            since = self._missed.setdefault(name, self._patience())
+            if self._patience() > since + 2 * self.silence_s:
+                raise Damaged(f"the run has lost a part of a log: {error}") from None
+            raise
+
+    async def _read(self) -> None:
+        await read(self.store, self._ledger)
+
+    async def _open(self) -> Joining:
+        remembered = self.folder if read_ledger(self.folder).entries else None
+        self.store, self._spool, self._me, place, self._needs = await open_store(
+            self._keeping, self.hosts, self.folder, self._ledger, self.contacts
+        )
+        if not self.alone:
+            await self.contacts.listen(self._listening, self.address)
+        return Joining(
+            *(self.hosts, self.contacts, self.store, place, self._terms, self.secret),
+            *(self.given_out, self.resumes, self.wait_s, remembered),
+        )
+
+    async def _join(self) -> None:
+        self._joining = self._joining or await self._open()
+        capacity = max(1, round(cgroups.cores() * CONTROLLERS_PER_CORE))
+        settings = Settings(capacity, len(self.hosts.names), self.silence_s)
+        settings = replace(settings, index=self.index, name=self.name)
+        id = os.urandom(8).hex()
+        member = Member(id, self._me, settings, self._ledger, self.store, self._spool)
+
+        def start(all_terms: terms.Terms) -> Start:
+            sizes = [island.size for island in self._scenario.islands]
+            return Start(id, all_terms, sizes, self.spread)
+
+        await self._joining.join(member, start, self._admit)
+        self.member, self.contacts.writer = member, id
+        if self.contacts.joined_at is None and id in self._ledger.writers:
+            self.contacts.joined_at = self._ledger.writers[id].joined
+
+    async def _admit(self) -> None:
+        if self._ledger.verdict is not None:
+            return
+        self._require_not_replaced()
+        if self._inputs is not None and _has_placed(self._ledger.entries):
+            await self._inputs.admit(self._ledger, self._read)
+
+    def _require_not_replaced(self) -> None:
+        """Of two machines under one index, the one that came later stays."""
+        first_joins: dict[str, int] = {}
+        for writer in self._ledger.writers.values():
+            if writer.host == host_key(self.index):
+                first_joins.setdefault(writer.join.voter.start, writer.joined)
+        if self._me.start in first_joins and [*first_joins][-1] != self._me.start:
+            raise MachineError(f"another machine has replaced this one as host {self.index}")
+
+    async def _take_part(self) -> None:
+        async with Tasks() as tasks:
+            steps = tasks.start(self.member.run()), tasks.start(self._give_up_when_stuck())
+            if self._scenario.disk_budget_gb:
+                tasks.start(self._keep_thinning())
+            if self._inputs is not None:
+                tasks.start(self._inputs.keep_telling(self.member))
+            try:
+                await next(asyncio.as_completed(steps))
+            except Superseded:
+                self._require_not_replaced()
+                raise
+
+    async def _keep_thinning(self) -> None:
+        while True:
+            await asyncio.sleep(_THINNING_S)
+            with suppress(OSError):
+                await self.store.pass_on_thinning()
+
+    async def _give_up_when_stuck(self) -> None:
+        """A host that runs rounds outlasts any outage. One that has none would wait for ever."""
+        log, tick_s = self.member.log, 0.25
+        silent_s = idle_s = 0.0
+        while silent_s < 2 * self.silence_s or idle_s < self.silence_s or await self._is_helping():
+            confirmed, rounds = log.confirmed, [one.rounds for one in log.progress.values()]
+            await asyncio.sleep(tick_s)  # counted in ticks, so that a suspend is no silence
+            silent_s = silent_s + tick_s if log.confirmed == confirmed else 0.0
+            has_run = rounds != [one.rounds for one in log.progress.values()]
+            idle_s = 0.0 if has_run or not log.has_room() else idle_s + tick_s
+        why = self.contacts.explain(self.member.trouble or TimeoutError("timed out"))
+        raise MachineError(
+            f"nothing can be confirmed: {why}. Nothing is lost. If the run cannot go on, "
+            "`gridsieve gather` judges what there is"
+        )
+
+    async def _is_helping(self) -> bool:
+        helped = (self._ledger.islands[one] for one in self._ledger.writers[self.writer].helps)
+        owners = {self._ledger.writers[island.owner].index for island in helped if island.owner}
+        return await self.contacts.any_says(sorted(owners), PING, YES)
+
+    async def _tell_need(self, host: bytes) -> bytes:
+        """A host that is leaving too needs the other's vote until it has fenced itself."""
+        await self._read()
+        if not self._ledger.is_live(self.contacts.writer) or self._needs is None:
+            return NO
+        return YES if self.is_leaving or self._needs(host.decode()) else NO
+
+
+def _has_placed(entries: list[Entry]) -> bool:
+    return any(isinstance(entry, Takeover) for entry in entries)

@@ -1,0 +1,248 @@
+"""A helper's side of ``--spread``: it runs a share of the controllers of other hosts' cells."""
+
+import math
+import time
+from collections import deque
+from collections.abc import Callable, Set
+from contextlib import ExitStack, suppress
+from itertools import islice
+from threading import Lock, Thread
+
+from msgspec import msgpack
+
+from gridsieve import plugins
+from gridsieve.engine.live import restoring
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.dispatcher import next_round
+from gridsieve.engine.live.group import ProcessGroup
+from gridsieve.engine.live.host import Host
+from gridsieve.engine.live.orders import Amendment
+from gridsieve.engine.live.recorder import Recorder
+from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, Status
+from gridsieve.engine.live.startup import Dismissed, Startup
+from gridsieve.engine.live.supervision import Supervision
+from gridsieve.errors import MachineError, SimulatorError
+from gridsieve.records.observations import LateStart, OrderPosted
+from gridsieve.records.saved import IslandState
+from gridsieve.records.segment import Start
+
+_LOOK_S = 0.005
+_DELIVERIES = 16  # in one answer, after a cut has left many
+
+
+class Share(Thread):
+    """Its processes die with this thread. An ``error`` ends this host's part in the run."""
+
+    def __init__(self, host: Host, directions: Directions) -> None:
+        super().__init__(name="share", daemon=True)
+        self.charter, self._stores = directions.charter, directions.stores
+        self.error: BaseException | None = None
+        self.is_leaving = False  # with its host, once the owner has stopped the cell
+        self.is_dropped = False  # at once
+        self._host, self._lock = host, Lock()
+        self._ports: list[int] = []
+        self._all_ports: list[list[int]] = []
+        self._is_ready = False
+        self._orders: list[tuple[int, list[Amendment]]] = []
+        self._posted = 0  # of those
+        self._starts_at, self._end = math.inf, 0
+        self._deliveries: deque[Delivery] = deque()
+        self._taken = 0  # those before them
+
+    def answer(self, directions: Directions) -> Status:
+        """For any thread."""
+        with self._lock:
+            self._orders += directions.orders[len(self._orders) - directions.first_order :]
+            self._all_ports = directions.ports or self._all_ports
+            if directions.starts_in_s is not None:
+                self._end = directions.end
+                self._starts_at = min(self._starts_at, time.monotonic() + directions.starts_in_s)
+            while self._taken < directions.taken:
+                self._deliveries.popleft()
+                self._taken += 1
+            deliveries = list(islice(self._deliveries, _DELIVERIES))
+            is_leaving = self.is_leaving and self._starts_at < math.inf
+            return Status(self._ports, self._is_ready, is_leaving, len(self._orders), deliveries)
+
+    def is_delivered(self) -> bool:
+        return not self.is_alive() and not self._deliveries
+
+    def run(self) -> None:
+        try:
+            with suppress(Dismissed), plugins.using(self._host.copy), ExitStack() as exits:
+                self._run(exits)
+        except BaseException as error:
+            self.error = error
+
+    def _run(self, exits: ExitStack) -> None:
+        host, charter, first = self._host, self.charter, self.charter.first
+        self._part = part = host.part(charter.epochs, self._addresses())
+        start = Start(engine="live", first_round=first, epochs=charter.epochs)
+        self._recorder, self._rounds = Recorder(part, {}, first, start), first
+        states = {
+            number: IslandState(number, part.scenario.islands[number]) for number in part.islands
+        }
+        for saved in self._stores:
+            states[saved.island].add(saved)
+        restoring.put_back(part.folder, part.scenario, states.values())
+        if first:
+            self._recorder.add(*restoring.found(part.scenario, states.values(), first))
+        try:
+            self._run_rounds(exits)
+        except MachineError:
+            raise
+        except SimulatorError as error:  # of the run, which would fail on any machine
+            self._recorder.fail(text := f"{host.label}{error}", self._rounds)
+            host.desk.stop("interrupted", text, self._rounds)
+            self._deliver(self._recorder.close(self._rounds, "interrupted"), is_last=True)
+
+    def _run_rounds(self, exits: ExitStack) -> None:
+        host, part, recorder, first = self._host, self._part, self._recorder, self.charter.first
+        part.check_limits(first, 0)
+        startup = Startup(part, first, exits, self._check_start, host.progress.note)
+        self._ports = startup.ports
+        self._until(lambda: bool(self._all_ports))
+        configs = Configs(part, self._all_ports, {} if first else None)
+        early = self._new_orders()
+        with host.seat.starting_plug_ins():
+            group = startup.spawn(configs, [configs.order(*order) for order in early])
+            for order in early:
+                self._log_order(*order, first)
+            startup.warm_up()
+        self._is_ready = True
+        self._until(lambda: self._starts_at < math.inf)
+
+        recorder.add(*configs.turns(first))
+        startup.set_clock(self._starts_at - time.monotonic())
+        self._obey(configs, group)
+        if (late := startup.start()) > first:
+            recorder.add(LateStart(first, late))
+        if not host.seat.duties():  # else its own cell says so, once that has written run.json
+            host.started(startup.slowdown)
+        self._supervise(configs, group, startup)
+
+    def _supervise(self, configs: Configs, group: ProcessGroup, startup: Startup) -> None:
+        part, recorder = self._part, self._recorder
+        supervision = Supervision(part, group, recorder, part.wait_s, self._host.is_interrupted)
+        while not (supervision.failure or supervision.is_over()):
+            if self.is_dropped:
+                raise Dismissed
+            self._obey(configs, group)
+            if supervision.tick():
+                self._rounds = supervision.rounds
+                self._deliver(recorder.cut(self._rounds)[0])
+            startup.advise(supervision.rounds)
+        startup.advise(math.inf)
+        supervision.finish()
+        self._rounds = supervision.rounds
+        if supervision.failure is not None:
+            raise supervision.failure
+        self._deliver(recorder.close(self._rounds, "released"), is_last=True)
+
+    def _obey(self, configs: Configs, group: ProcessGroup) -> None:
+        for order in self._new_orders():
+            group.post(configs.order(*order))
+            self._log_order(*order, next_round(group.clock))
+        if self._end < group.clock.end:
+            group.clock.set_end(self._end)
+        elif self._end > group.clock.end:
+            group.clock.put_off_end(self._end)
+
+    def _new_orders(self) -> list[tuple[int, list[Amendment]]]:
+        with self._lock:
+            new, self._posted = self._orders[self._posted :], len(self._orders)
+        return new
+
+    def _log_order(self, number: int, amendments: list[Amendment], soonest: int) -> None:
+        numbers = {self._part.scenario.islands[at].name: at for at in self._part.islands}
+        for event in (one.event for one in amendments if one.rank == number):
+            for island in event.by_island():
+                self._recorder.add(OrderPosted(max(event.at, soonest), number, numbers[island]))
+
+    def _deliver(self, frames: list[bytes], is_last: bool = False) -> None:
+        delivery = Delivery(self._rounds, frames, self._recorder.take_stored(), is_last)
+        with self._lock:
+            self._deliveries.append(delivery)
+
+    def _addresses(self) -> dict[str, str]:
+        while True:
+            with suppress(OSError):  # a name server is silent
+                return {writer: self._host.seat.address_of(writer) for writer in self.charter.crew}
+            self._check_start()
+            time.sleep(_LOOK_S)
+
+    def _check_start(self) -> None:
+        if self.is_dropped or self.is_leaving:
+            raise Dismissed
+
+    def _until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            self._check_start()
+            time.sleep(_LOOK_S)
+
+
+class Helping:
+    """The shares on one host. Owners call at any time; the rest is for the launcher's thread."""
+
+    def __init__(self, host: Host) -> None:
+        self._host, self._lock = host, Lock()
+        self._shares: list[Share] = []
+        self._is_leaving = False
+        host.seat.serve(TOPIC, self._answer)
+
+    def busy(self) -> set[int]:
+        """The islands whose stores a share has open."""
+        return {at for share in self._shares if share.is_alive() for at in share.charter.epochs}
+
+    def tend(self, owned: Set[int]) -> None:
+        """Start and end shares as the ledger says. A cell here still has the ``owned`` islands."""
+        for share in self._shares.copy():
+            if not self._is_current(share.charter):
+                share.is_dropped = True
+            elif share.ident is None and (owned | self.busy()).isdisjoint(share.charter.epochs):
+                share.start()
+            if share.error is not None:
+                raise share.error
+            if share.is_dropped and not share.is_alive():
+                with self._lock:
+                    self._shares.remove(share)
+
+    def give_notice(self) -> None:
+        """Ask the owners to stop their cells."""
+        with self._lock:
+            self._is_leaving = True
+            for share in self._shares:
+                share.is_leaving = True
+
+    def await_owners(self, deadline: float) -> None:
+        """Until they have the last records, or until then on the monotonic clock."""
+        for share in self._shares:
+            while not share.is_delivered() and self._is_current(share.charter):
+                if time.monotonic() > deadline:
+                    return
+                time.sleep(_LOOK_S)
+
+    def drop(self, wait_s: float | None) -> None:
+        with self._lock:
+            shares, self._shares = self._shares, []
+        for share in shares:
+            share.is_dropped = True
+        for share in shares:
+            if share.is_alive():
+                share.join(wait_s)
+
+    def _answer(self, request: bytes) -> bytes:
+        directions = msgpack.decode(request, type=Directions)
+        charter = directions.charter
+        with self._lock:
+            share = next((one for one in self._shares if one.charter == charter), None)
+            is_new = share is None and directions.stores and not self._is_leaving
+            if is_new and self._is_current(charter):  # else it is yet to read that in the ledger
+                self._shares.append(share := Share(self._host, directions))
+        if share is None and not directions.stores:
+            raise ConnectionError("this host has no share of that cell")
+        return msgpack.encode(Status() if share is None else share.answer(directions))
+
+    def _is_current(self, charter: Charter) -> bool:
+        helping, owner = self._host.seat.helping(), charter.crew[0]
+        return any(helping.get(at) == (epoch, owner) for at, epoch in charter.epochs.items())

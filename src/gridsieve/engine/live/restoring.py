@@ -1,0 +1,121 @@
+"""Puts islands back as their last epoch left them, from the segments since its last checkpoint."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.engine.live.processes.plant_worker import LeftOff
+from gridsieve.engine.node.drive import paths_of
+from gridsieve.errors import InputError
+from gridsieve.ledger.member import Duty
+from gridsieve.ledger.state import Span
+from gridsieve.records import log, raw, rounding, store
+from gridsieve.records.files import RealFile
+from gridsieve.records.observations import DiskFound, Observation, StoreFound
+from gridsieve.records.payload import Payload
+from gridsieve.records.saved import IslandState
+from gridsieve.records.segment import PLANT
+from gridsieve.runfolder.manifest import with_folders
+from gridsieve.scenario.model import Scenario
+from gridsieve.system import folders
+
+Payloads = Callable[[str, range], Iterable[bytes]]  # of a writer's segments
+
+
+class Restored(NamedTuple):
+    first: int  # the round in which the islands go on
+    states: dict[int, IslandState]
+    found: list[Observation]  # what the stores hold
+    left_off: dict[int, LeftOff] | None  # none at the run's start
+
+
+def restore(
+    folder: Path, scenario: Scenario, duties: Mapping[int, Duty], payloads: Payloads
+) -> Restored:
+    """Leaves their stores in ``folder``. One that is ahead of the log stays, if it counts."""
+    bases = {number: duty.base for number, duty in duties.items() if duty.base}
+    states = {number: IslandState(number, scenario.islands[number]) for number in duties}
+    _read(states, bases, payloads)
+    first = since = max((base.rounds.stop for base in bases.values()), default=0)
+    for number, duty in duties.items():
+        if duty.own_disk and not states[number].is_spread:
+            first = max([first, *_keep_newer(folder, scenario, states[number])])
+    for state in states.values():
+        state.go_on_from(first, since)
+    put_back(folder, scenario, states.values())
+    if not first:
+        return Restored(first, states, [], None)
+    left_off = {number: _left_off(scenario, state, first) for number, state in states.items()}
+    with_rows = {number: one for number, one in left_off.items() if one.rows}
+    return Restored(first, states, [*found(scenario, states.values(), first)], with_rows)
+
+
+def put_back(folder: Path, scenario: Scenario, states: Iterable[IslandState]) -> None:
+    """Whatever else this disk has of these islands is void, and is gone once this returns."""
+    changed = []
+    for state in states:
+        images, early = state.images(), state.early_images()
+        for place, node in enumerate(scenario.islands[state.number].nodes):
+            image = images.get(place, b"")
+            synced = store.last_write(image)[1].to_bytes(8, "little") if image else b""
+            paths = paths_of(folder, node, raw.island_folder(folder, state.number) / str(place))
+            for path, content in zip(paths, (image, synced, early.get(place, b"")), strict=True):
+                if content or path.exists():
+                    folders.make(path.parent, sync=False)
+                    folders.replace(path, content, sync=False)
+                    changed.append(path.relative_to(folder).as_posix())
+    if changed:
+        folders.sync_all(folder, with_folders(changed))
+
+
+def found(scenario: Scenario, states: Iterable[IslandState], first: int) -> Iterator[Observation]:
+    """What the stores hold as an epoch after the first begins."""
+    yield DiskFound(first, "keep")
+    for state in states:
+        nodes = scenario.islands[state.number].nodes
+        for place, image in sorted(state.images().items()):
+            held = store.parse(image)
+            yield StoreFound(first, nodes[place], held.setpoint, len(held.notices), held.damaged)
+
+
+def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payloads) -> None:
+    together: dict[tuple[str, range], set[int]] = defaultdict(set)
+    for number, base in bases.items():
+        together[base.writer, range(base.reached.checkpoint, base.end)].add(number)
+    for (writer, numbers), islands in together.items():
+        for payload in payloads(writer, numbers):
+            for frame in Payload.decode(payload).frames:
+                segment = log.decode(frame, islands)
+                for saved in segment.saved:
+                    if saved.island in islands:
+                        states[saved.island].add(saved)
+                for rows in segment.rows:
+                    if rows.node == PLANT:
+                        states[rows.island].add_rows(rows)
+
+
+def _keep_newer(folder: Path, scenario: Scenario, state: IslandState) -> Iterator[int]:
+    """Takes the stores on this disk that are ahead of the log, with the round after each."""
+    logged = state.images()
+    for place, node in enumerate(scenario.islands[state.number].nodes):
+        image = RealFile(folder / "state" / node / store.FILE_NAME, folder).read()
+        try:
+            round, sequence = store.last_write(image)
+        except InputError as error:
+            raise InputError(f"the store of {node}: {error}") from None
+        is_new = (round, store.count(sequence)) == (0, 1)  # that write is made before any round
+        if (round, sequence) > store.last_write(logged.get(place, b"")) and not is_new:
+            state.replace(place, image)
+            yield round + 1
+
+
+def _left_off(scenario: Scenario, state: IslandState, first: int) -> LeftOff:
+    """From the rows as they are recorded, which is all that a replay has."""
+    rows = state.plant_rows(first)
+    if state.number in rounding.plant_sizes(scenario):
+        for row in rows:
+            row.data = rounding.rounded(np.frombuffer(row.data)).tobytes()
+    return LeftOff(rows, state.snapshot, state.snapshot_round)

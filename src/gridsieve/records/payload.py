@@ -1,0 +1,17 @@
+"""What one segment of a writer's log in the store holds."""
+
+from typing import Self
+
+from msgspec import Struct, msgpack
+
+
+class Payload(Struct, array_like=True):
+    frames: list[bytes] = []  # of any seats of its cells: see log.py
+    outcomes: dict[int, bytes] = {}  # by island, from its judge, once it has ended
+
+    def encode(self) -> bytes:
+        return msgpack.encode(self) if self.frames or self.outcomes else b""
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        return msgpack.decode(data, type=cls) if data else cls()

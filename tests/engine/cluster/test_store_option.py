@@ -1,0 +1,56 @@
+"""With --store, a run needs none of its hosts' disks."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from live_rigs import hijack, scenario
+from s3_server import SECRET_KEY
+
+pytestmark = pytest.mark.serial
+
+PLAN = scenario(200, hijack(20, "isle-0/1"), hijack(170, "isle-1/1"), islands=2)
+
+
+def test_a_run_in_a_bucket_goes_on_alone_after_all_its_hosts_are_destroyed(
+    part, start, write, shell, minio, point_s3_at
+):
+    write(PLAN)
+    point_s3_at(minio)
+    options = "--store", f"s3://runs/{os.urandom(4).hex()}", "--wait", 4
+    hosts = [part(index, 2, *options) for index in range(2)]
+    hosts[0].says("isolated")
+    for host in hosts:
+        host.signal_all(signal.SIGKILL)
+    for host in hosts:
+        host.ends(-9)
+        shutil.rmtree(host.out)
+    cut_short = start("early", *options, verb=["gather"])
+    cut_short.ends(3)
+    assert {subject for _, subject in cut_short.isolations()} == {"isle-0/1"}
+
+    alone = start("alone", *options, "--resume")
+    alone.ends(0)
+    assert {subject for _, subject in alone.isolations()} == {"isle-0/1", "isle-1/1"}
+    assert len(alone.rows("plant")) == 8 * 200
+    assert "matches the saved" in shell("verify", alone.out).stdout
+    again = start("again", *options, "--resume")
+    short = start("short", *options, "--island", "isle-1", verb=["gather"])
+    for command in again, short:
+        command.ends(0)
+        assert command.summary == alone.summary and ": started" not in command.text
+    assert short.manifest["absent"] == ["isle-0"]
+    files = (path for path in alone.out.parent.rglob("*") if path.is_file())
+    assert not any(SECRET_KEY.encode() in path.read_bytes() for path in files)
+
+
+def test_the_store_of_another_run_is_refused_and_leaves_no_folder(start, write, tmp_path):
+    write(scenario(10))
+    start("first", "--store", "store").ends(0)
+    before = sorted(tmp_path.glob("store/**/*"))
+    for options, words in ([], "give --resume"), (["--resume", "--seed", 5], "another scenario"):
+        second = start("second", "--store", "store", *options)
+        second.ends(2)
+        assert words in second.text and not second.out.exists()
+    assert sorted(tmp_path.glob("store/**/*")) == before

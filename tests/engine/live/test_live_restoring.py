@@ -1,0 +1,205 @@
+"""An island goes on from its log with its stores and its plant as of the last round that counts."""
+
+import random
+
+import numpy as np
+import pytest
+from live_rigs import part_of, scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve._native.disk import DiskThread
+from gridsieve.engine.live.recorder import CHECKPOINT_RATIO, Recorder
+from gridsieve.engine.live.restoring import restore
+from gridsieve.engine.node import outfit
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.writers import CallTimer, ThreadWriter
+from gridsieve.ledger.entries import Progress
+from gridsieve.ledger.member import Duty
+from gridsieve.ledger.state import Span
+from gridsieve.records import raw, store
+from gridsieve.records.observations import ByKind, Prolonged, Snapshot, Stored, StoreFound
+from gridsieve.records.payload import Payload
+from gridsieve.records.saved import pages_of
+from gridsieve.records.segment import PLANT, Rows, Start
+from gridsieve.system import folders
+
+MODEL = scenarios.loads(scenario(100_000))
+(ISLAND,) = MODEL.islands
+NODE = ISLAND.nodes[1]
+AHEAD = 7  # rounds that the workers have run, at a cut, beyond those that count
+
+
+def drive_in(folder):
+    return Drive.real(folder, NODE, raw.island_folder(folder, 0) / "1", "run")
+
+
+def plant_row(round):
+    return np.full(raw.plant_size(ISLAND) // 8, round + 1.0).tobytes()
+
+
+class Epoch:
+    """One real store that is written at random, and a plant whose rows tell their round."""
+
+    def __init__(self, folder, duty=None, before=None, hosts=1):
+        self.duty = duty = duty or Duty(0, None, False, [], [], False)
+        self.restored = restore(folder, MODEL, {0: duty}, before and before.payloads)
+        self.state = self.restored.states[0]
+        self.round = first = self.restored.first
+        start = Start(engine="live", first_round=first, epochs={0: duty.epoch})
+        start.hosts = (part := part_of(MODEL, folder, hosts)).hosts()
+        self.recorder = Recorder(part, self.restored.states, first, start)
+        self.drive, self.draw = drive_in(folder), random.Random(duty.epoch)
+        self.writer = ThreadWriter(
+            outfit.kits(MODEL, bytes(32))[1], self.drive, DiskThread(), CallTimer()
+        )
+        self.writer.on_write = lambda round, pages: self.recorder.add(Stored(round, 0, 1, pages))
+        self.recorder.add(Stored(0, 0, 1, pages_of(self.drive.file.read()), True))
+        self.images = {first: store.trim(self.drive.file.read())}  # before each round
+        self.segments, self.spans, self.read, self._rows = [], [], 0, []
+        self.cut(first)
+
+    def take_rows(self):
+        rows, self._rows = self._rows, []
+        return rows
+
+    take_notes = take_tapes = list
+
+    def run(self, segments, writes=0.2):
+        for _ in range(segments):
+            for round in range(self.round, self.round + 25):
+                if self.draw.random() < writes:
+                    notices = [self.draw.randbytes(300)] if self.draw.random() < 0.1 else []
+                    self.writer.submit(round, self.draw.uniform(0.9, 1.1), notices)
+                    self.writer.launch(round)
+                    while not self.writer.poll(round):
+                        pass
+                self._rows.append(Rows(0, PLANT, round, plant_row(round)))
+                self.images[round + 1] = store.trim(self.drive.file.read())
+            self.round += 25
+            self.cut(self.round - AHEAD)
+        return self
+
+    def cut(self, rounds):
+        self.recorder.take(self)
+        frames, is_checkpoint = self.recorder.cut(rounds)
+        checkpoint = len(self.segments) if is_checkpoint else self.spans[-1].reached.checkpoint
+        self.segments.append(Payload(frames, {}).encode())
+        reached = Progress(0, self.duty.epoch, 0, checkpoint, self.restored.first, rounds, 0)
+        self.spans.append(Span("owner", len(self.segments), reached))
+
+    def payloads(self, writer, numbers):
+        self.read = len(numbers)
+        return [self.segments[number] for number in numbers]
+
+    def taken_over(self, folder, segment=-1, own_disk=False):
+        duty = Duty(self.duty.epoch + 1, self.spans[segment], own_disk, [], [], False)
+        return Epoch(folder, duty, self)
+
+
+def test_after_any_segment_the_stores_and_the_plant_are_as_of_its_last_round(tmp_path):
+    old = Epoch(tmp_path / "old").run(2 * CHECKPOINT_RATIO)
+    assert len({span.reached.checkpoint for span in old.spans}) > 1
+    for segment, span in enumerate(old.spans[1:], 1):
+        new = old.taken_over(tmp_path / "new", segment)
+        first = new.restored.first
+        assert first == span.rounds.stop and not new.state.away
+        assert new.images[first] == old.images[first] and not new.writer.found.damaged
+        assert new.restored.left_off[0].rows == [Rows(0, PLANT, first - 1, plant_row(first - 1))]
+        new.drive.close()
+
+
+def test_a_takeover_that_is_taken_over_at_once_loses_nothing(tmp_path):
+    old = Epoch(tmp_path / "a").run(6)
+    third = old.taken_over(tmp_path / "b").run(1).taken_over(tmp_path / "c", segment=0)
+    first = old.round - AHEAD
+    assert third.images == {first: old.images[first]}
+    assert [rows.first_round for rows in third.restored.left_off[0].rows] == [first - 1]
+    (found,) = ByKind(third.restored.found)[StoreFound]
+    assert (found.node, found.setpoint) == (NODE, store.parse(old.images[first]).setpoint)
+
+
+def test_what_a_takeover_reads_does_not_grow_with_the_run(tmp_path):
+    old = Epoch(tmp_path / "old").run(1).run(12 * CHECKPOINT_RATIO, writes=0.0)
+    old.taken_over(tmp_path / "new")
+    assert old.read < 3 * CHECKPOINT_RATIO
+
+
+@pytest.mark.parametrize("own_disk", [False, True])
+def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path, own_disk):
+    old = Epoch(tmp_path).run(4, writes=1.0)
+    new = old.taken_over(tmp_path, segment=2, own_disk=own_disk)
+    first = old.round if own_disk else 50 - AHEAD
+    assert new.restored.first == first
+    away = {ISLAND.name: 50 - AHEAD} if own_disk else {}
+    assert new.state.away == new.taken_over(tmp_path / "at once").state.away == away
+    assert new.images[first] == old.images[first]
+    assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
+
+
+def test_a_store_from_the_log_keeps_up_with_the_rows_that_a_newer_store_makes_count(tmp_path):
+    old = Epoch(tmp_path / "lost").run(2, writes=1.0)
+    (own := Drive.real(tmp_path, ISLAND.nodes[0], tmp_path / "0", "run").mount()).write(46, 1.0, [])
+    own.sync()
+    assert old.taken_over(tmp_path, own_disk=True).images == {47: old.images[47]}
+
+
+def test_no_disk_counts_for_an_island_that_was_spread(tmp_path):
+    """Its helpers' stores would be behind, and lack isolations that the owner's have from them."""
+    old = Epoch(tmp_path, hosts=2).run(4, writes=1.0)
+    assert old.taken_over(tmp_path, segment=2, own_disk=True).images == {43: old.images[43]}
+
+
+def test_a_store_that_its_own_disk_has_lost_comes_from_the_log(tmp_path):
+    old = Epoch(tmp_path).run(4)
+    (tmp_path / "state" / NODE / store.FILE_NAME).unlink()
+    assert old.taken_over(tmp_path, own_disk=True).images == {93: old.images[93]}
+
+
+def test_the_stores_of_an_epoch_that_logged_nothing_are_void(tmp_path):
+    Epoch(tmp_path).run(2)
+    assert Epoch(tmp_path, Duty(1, None, False, [], [], False)).images == {0: b""}
+
+
+@pytest.mark.parametrize("disk", ["unsynced", "old"])
+def test_a_crash_leaves_the_same_store_on_the_host_that_took_over(tmp_path, disk):
+    old = Epoch(tmp_path / "old").run(4)
+    old.cut(old.round)
+    new = old.taken_over(tmp_path / "new")
+    new.drive.close()
+    duty = new.duty
+    restore(tmp_path / "new", MODEL, {0: duty}, old.payloads)  # its controller stays down
+    drives = old.drive, drive_in(tmp_path / "new")
+    for drive in drives:
+        drive.crash(disk, 1)
+    left = {store.trim(drive.file.read()) for drive in drives}
+    assert len(left) == 1 and store.parse(*left).setpoint is not None
+
+
+def test_a_users_plant_goes_on_from_its_last_snapshot_that_counts(tmp_path):
+    old = Epoch(tmp_path / "old")
+    old.recorder.add(*(Snapshot(round, 0, b"%d" % round) for round in (9, 14, 45)))
+    left_off = old.run(2).taken_over(tmp_path / "new").restored.left_off[0]
+    assert (left_off.snapshot, left_off.snapshot_round) == (b"14", 14)
+    assert [rows.first_round for rows in left_off.rows] == list(range(14, 50 - AHEAD))
+
+
+def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):
+    old = Epoch(tmp_path / "old")
+    old.recorder.add(late := Prolonged(0, 3, 0, 30))
+    old.run(2)
+    assert old.taken_over(tmp_path / "new", segment=1).state.prolonged == {3: late}
+    assert old.taken_over(tmp_path / "new", segment=2).state.prolonged == {}
+
+
+def test_a_store_that_was_only_made_ahead_of_round_0_skips_no_round(tmp_path):
+    (own := drive_in(tmp_path).mount()).write(0, 1.0, [])
+    own.sync()
+    assert restore(tmp_path, MODEL, {0: Duty(1, None, True, [], [], False)}, None).first == 0
+
+
+def test_a_void_store_is_gone_for_good_before_the_next_epoch_begins(tmp_path, monkeypatch):
+    """Or a power loss could bring it back, and it would pass for one that is ahead of the log."""
+    old, synced = Epoch(tmp_path).run(4, writes=1.0), []
+    monkeypatch.setattr(folders, "sync_all", lambda _, names: synced.extend(names))
+    restore(tmp_path, MODEL, {0: Duty(1, old.spans[2], False, [], [], False)}, old.payloads)
+    assert {f"state/{NODE}", f"state/{NODE}/{store.FILE_NAME}"} <= {*synced}

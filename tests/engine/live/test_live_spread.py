@@ -1,0 +1,172 @@
+"""One island over three hosts, of which host 0 owns it. Host K runs isle-0/K and isle-0/(K + 3)."""
+
+import shutil
+import signal
+
+import pytest
+from live_rigs import ENDLESS, hijack, part_of, scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve.control.wire.keys import Keyring
+from gridsieve.engine.live import operator
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.processes.spool import Spool
+from gridsieve.records import log
+
+LIAR, SECOND_HOSTS = "isle-0/0", {"isle-0/1", "isle-0/4"}
+NODES = {f"isle-0/{place}" for place in range(6)}
+# While the file "cut" exists, this host's answers to owners are lost.
+NO_ANSWERS = """
+import os
+from gridsieve.engine.live.helping import Helping
+def answer(self, request, answer=Helping._answer):
+    if os.path.exists("cut"):
+        raise ConnectionError("cut off")
+    return answer(self, request)
+Helping._answer = answer
+"""
+
+
+@pytest.fixture
+def crew(part, write):
+    """Once the liar's isolation counts."""
+
+    def crew(*options, second=None):
+        write("open_ended = true\n" + scenario(ENDLESS, hijack(30, LIAR), controllers=6))
+        envs = {1: second}
+        hosts = [part(at, 3, "--spread", *options, env=envs.get(at)) for at in range(3)]
+        hosts[0].logs(80)
+        return hosts
+
+    return crew
+
+
+def finish(run, after: int):
+    """Stop it once a later epoch has run so far, and return the epochs that ran rounds."""
+    run.logs(after)
+    operator.stop(run.out)
+    run.ends(0)
+    rounds = run.manifest["rounds_run"]
+    assert sorted(row["round"] for row in run.rows("plant", node=LIAR)) == list(range(rounds))
+    assert {subject for _, subject in run.isolations()} == {LIAR} and len(run.isolations()) == 3
+    assert run.promise("durable") == "held"
+    return [one for one in run.manifest["cells"][0]["epochs"] if one["first_round"] < one["until"]]
+
+
+def missing(run) -> dict[str, set[int]]:
+    """The rounds that each controller lacks, if any."""
+    rounds = set(range(run.manifest["rounds_run"]))
+    return {node: lacked for node in NODES if (lacked := rounds - run.rounds_of(node))}
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_lost_helpers_controllers_are_down_until_a_new_crew_has_their_stores(
+    crew, part, comes_back
+):
+    first, second, _ = crew("--wait", 60 if comes_back else 6)
+    second.kill(first)
+    shutil.rmtree(second.out)
+    first.logs(lost := first.logged() + 80)
+    if comes_back:
+        part(1, 3, "--spread")
+    first.says("takes over isle-0")
+    _, after = finish(first, first.logged() + 150)
+    assert after["first_round"] >= lost and len(after["hosts"]) == 2 + comes_back
+    assert missing(first).keys() == SECOND_HOSTS
+    assert all(max(lacked) == after["first_round"] - 1 for lacked in missing(first).values())
+    for node in SECOND_HOSTS:
+        assert missing(first)[node] <= first.covered("restart", node=node)
+
+
+@pytest.mark.serial
+def test_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
+    brief = {"at": 150, "until": 165}
+    pause = {"do": "pause", "nodes": ["isle-0/4"]}
+    cut = {"do": "cut", "nodes": ["isle-0/4"]}
+    sensor = {"do": "sensor", "nodes": ["isle-0/1"], "sensor": "voltage", "fault": "stuck"}
+    events = (one | brief for one in (hijack(0, "isle-0/1"), pause, cut, sensor))
+    write("open_ended = true\n" + scenario(ENDLESS, *events, controllers=6))
+    first, second, _ = (part(at, 3, "--spread") for at in range(3))
+    first.logs(20)
+    assert second.kill(first) < brief["at"]
+    first.logs(brief["until"])
+    part(1, 3, "--spread")
+    first.says("isle-0/1 isolated")
+    first.logs(first.logged() + 60)
+    operator.stop(first.out)
+    first.ends(0)
+    back = first.manifest["cells"][0]["epochs"][-1]["first_round"]
+    assert min(round for round in first.rounds_of("isle-0/4") if round > 150) >= back + 15
+
+
+@pytest.mark.serial
+def test_a_helper_that_is_told_to_leave_costs_no_round(crew):
+    first, second, _ = crew()
+    second.signal_all(signal.SIGTERM)
+    second.process.wait(6)
+    _, after = finish(first, first.logged() + 100)
+    assert len(after["hosts"]) == 2 and not missing(first)
+
+
+@pytest.mark.serial
+def test_a_helper_takes_over_from_a_lost_owner_and_no_round_is_missing(crew):
+    first, second, third = crew("--wait", 5)
+    lost = first.logged()
+    first.kill()
+    shutil.rmtree(first.out)
+    second.logs(lost + 150)
+    _, after = finish(second, lost + 150)
+    assert after["first_round"] >= lost and not missing(second)
+    third.ends(0)
+
+
+@pytest.mark.serial
+def test_an_owner_that_was_frozen_for_less_than_the_wait_skips_no_round(crew):
+    first, *_ = crew()
+    first.signal_all(signal.SIGSTOP)
+    first.wait(300)  # of which the helpers run half alone
+    first.signal_all(signal.SIGCONT)
+    assert len(finish(first, 350)) == 1 and not missing(first)
+    assert len(first.covered("silence", node=LIAR)) > 100
+
+
+@pytest.mark.serial
+def test_records_that_a_cut_has_held_up_come_later(crew, patched, tmp_path):
+    first, *_ = crew(second=patched(NO_ANSWERS))
+    (tmp_path / "cut").touch()
+    first.logs(first.logged() + 200)
+    event = operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.1}).event
+    first.logs(event.at + 10)
+    helpers = (one for key, one in log.index([first.out]).items() if key.seat == 1)
+    assert max(one.outline().rounds for one in helpers) < event.at - 100
+    (tmp_path / "cut").unlink()
+    assert len(finish(first, 0)) == 1 and not missing(first)
+
+
+@pytest.mark.serial
+def test_a_helper_that_only_its_owner_cannot_reach_is_left_out(crew, patched, tmp_path):
+    first, *_ = crew("--wait", 3, second=patched(NO_ANSWERS))
+    (tmp_path / "cut").touch()
+    first.says("host 1 (127.0.0.2) does not answer this one")
+    first.logs(first.logged() + 100)
+    operator.stop(first.out)
+    first.ends(3)  # that host was heard in rounds of which no log has its rows
+    assert [reason.partition(" ran from")[0] for reason in first.reasons] == ["127.0.0.2"]
+    assert missing(first).keys() == SECOND_HOSTS
+    assert all(first.manifest["rounds_run"] - 1 in first.rounds_of(node) for node in NODES)
+
+
+def test_no_link_of_one_epoch_opens_in_another(tmp_path):
+    """A host that was fenced may run on, and send to ports that the next epoch has bound."""
+    model = scenarios.loads(scenario(10))
+
+    def keys(cell):
+        part = part_of(model, tmp_path, 2, cell=cell)
+        spool = Spool(sum(part.layout.workers))
+        (_, node), *_, (_, plant), (_, monitor) = Configs(part, [[1] * 9] * 2, None).make(spool)
+        spool.close()
+        links = Keyring(node.kit.keys, node.kit.neighbors).links
+        return {*links, plant.links[0][0].key, monitor.heartbeat_key}
+
+    assert keys("epoch 0") == keys("epoch 0") and keys("epoch 0").isdisjoint(keys("epoch 1"))

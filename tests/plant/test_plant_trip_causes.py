@@ -1,0 +1,75 @@
+"""A cause clears the controllers of a trip, so each is given only as far as it is true."""
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from test_plant_protection import LIE, PLAIN, load, run, site
+
+import gridsieve
+from gridsieve.control.baselines import Average
+from gridsieve.runfolder import manifest
+from gridsieve.scenario import to_dict
+
+HALVED = {"at": 220, "do": "cut", "nodes": ["i/a", "i/b"]}
+
+
+class Idle(Average):
+    def steer(self, own, message):
+        return 1.02
+
+
+def causes_if_idle(folder, *events, **keys):
+    """On their droop lines alone, `a` takes most of a step at `x`."""
+    built = gridsieve.build(to_dict(site(*events, **keys)), overrides={"control.policy": Idle})
+    return [trip.cause for trip in run(built, folder).verdict.trips[:1]]
+
+
+@pytest.mark.parametrize("dynamics", [False, True])
+def test_steps_that_would_trip_nothing_excuse_no_lie_that_does(tmp_path, dynamics):
+    lie = LIE | {"nodes": ["i/c"], "share": -0.25, "until": 256}
+    steps = [load(at, "y", (0.6, 1)[count % 2]) for count, at in enumerate(range(250, 262, 2))]
+    keys = {"tie": {"max_a": 78, "trip_after_ms": 10}, "converters": {"dynamics": dynamics}}
+    built = site(lie, *steps, control=PLAIN, load_kw=60, limits={"voltage": [0.8, 1.2]}, **keys)
+    verdict = run(built, tmp_path).verdict
+    assert verdict.promises["safe"] == "broken"
+    assert [trip.cause for trip in verdict.trips] == [None]
+
+
+@pytest.mark.parametrize(("after_ms", "cause"), [(1500, "step"), (2500, None)])
+def test_a_step_is_no_cause_once_they_have_had_their_200_rounds(tmp_path, after_ms, cause):
+    near = {"trip_above": 0.595, "trip_after_ms": after_ms}
+    assert causes_if_idle(tmp_path, load(250, "x", 5), a=near, load_kw=20) == [cause]
+
+
+@pytest.mark.parametrize(("after_ms", "cause"), [(100, "step"), (300, None)])
+def test_or_their_20_above_the_limit_on_shares(tmp_path, after_ms, cause):
+    near = {"trip_above": 1.0, "trip_after_ms": after_ms}
+    assert causes_if_idle(tmp_path, load(250, "x", 8.5), a=near, load_kw=20) == [cause]
+
+
+def test_nor_if_the_shares_were_unequal_before_it(tmp_path):
+    near = {"trip_above": 0.615, "trip_after_ms": 10}
+    assert causes_if_idle(tmp_path, load(250, "x", 1.1), a=near, load_kw=95) == [None]
+
+
+@pytest.mark.parametrize(("above", "scale", "cause"), [(0.595, 5, "unseen"), (1.0, 8.5, None)])
+def test_a_cut_is_a_cause_only_below_the_limit_on_shares(tmp_path, above, scale, cause):
+    near = {"trip_above": above, "trip_after_ms": 2500}
+    assert causes_if_idle(tmp_path, HALVED, load(250, "x", scale), a=near, load_kw=20) == [cause]
+
+
+def test_malware_that_comes_later_is_no_cause(tmp_path):
+    drive = {"at": 550, "do": "hijack", "nodes": ["i/a"], "attack": "drive"}
+    drive["options"] = {"setpoint": 1.2}
+    near = {"trip_above": 0.595, "trip_after_ms": 2500}
+    assert causes_if_idle(tmp_path, load(250, "x", 5), drive, a=near, load_kw=20) == [None]
+
+
+def test_a_trip_whose_overcurrent_is_not_on_record_leaves_the_verdict_open(tmp_path):
+    done = run(site(load(250, "x", 2), tie={"max_a": 100}, load_kw=60), tmp_path)
+    for path in (done.folder / "protection.parquet").glob("*.parquet"):
+        kept = (pc.field("round") < 250) | (pc.field("round") >= 260)
+        pq.write_table(pq.read_table(path, filters=kept), path)
+    manifest.write(done.folder, sync=False)
+    reasons = gridsieve.open_run(done.folder, workers=1).verdict.inconclusive
+    assert "tripped in round 260, and the rounds before are not on record" in str(reasons)
