@@ -2,6 +2,24 @@
 
 The [changelog](../CHANGELOG.md) sums these up, and has the steps to upgrade. [bugs/](bugs/README.md) has the causes.
 
+## 0.5.0
+
+- Loss and delay within one machine are measured, and no longer laid to the controllers. A host that loses its address ends no run, and one that wakes from a suspend dates no isolation before its lie. Host 0's feed has the news of a late log.
+- A call from Python harms nothing that your other threads hold, and no longer hangs on them, unless it has a class.
+- A sweep outlasts the end of a batch job of Dask workers. It gives exact intervals for misses, and no varied table wipes a varied key.
+- The advised `--slowdown` covers a detector's work on every message, even if the run that measured it missed many. A verdict of real time says that it cannot see work that your code leaves to other programs. A failed script is named with its interpreter.
+- A host that gets SIGTERM hands over its log even after its last round, and its replacement gets its stores, with their isolations.
+- On NFS, Lustre or GPFS, `gather` on another node is refused while the run goes on, and harms no store where no lock holds. A part that a signal kills is named, and is not taken for a failure of `ssh`.
+- A `stop` after a suspend takes back no round, and one that a host missed hides no break. A late reinstatement does not break `range`. A stopped monitor ends the run, and Ctrl-C after the verdict leaves its status.
+- The verdict's words are plainer, and its keys are the same.
+- `spoof` is off by whole steps of a sensor that reads in steps. The verdict says if a detector caught `stealth` only after the rounds for which its lie was fitted.
+- A setpoint that returned to an earlier value no longer breaks `durable`. A ringing plant of your own, a node that is mostly paused and a slow disk no longer hide a flaw.
+- A lie that a folder of 0.3.0 may have lost is inconclusive, and the verdict says when the records' rounding decides it.
+- An attack that only withholds messages gets a verdict. `export` gives the readings that a faulty node really sent, the estimates of a node that is joining, and the line currents as a battery runs out. `screen` allows for the lines' currents after a load step, and for a converter's lag in a slow log.
+- The report and the live page show the verdict's extremes within a round, and say which rounds their figures lack. The verdict, the report and `compare` give the greatest share of hijacked converters too. The report has a chart of the batteries' charge.
+- The live page follows host 0 even if a guest on its machine starts sooner. It shows the proof of an isolation on any host, keeps a broken promise on its tile, and draws no hijack that never began.
+- Commands work where control groups are missing or empty, and on a file system that states no size.
+
 ## 0.4.1
 
 **Lost data and security**
