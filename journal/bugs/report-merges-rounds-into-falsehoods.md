@@ -4,5 +4,5 @@ A model that tested the pages in Chromium ran 20,000 rounds. A node hijacked in 
 round that had 31%. Verdicts and extremes were both moved to the edges of columns of five rounds.
 
 Spans now keep their true ends; if there are too many, the shortest breaks are closed. Each extreme keeps its round, and a reading among merged rounds
-names the round that it is of. The tests are the first two in `tests/tools/report/test_report_truth.py`. The thinning's test of a spike now asks for its
+names the round that it is of. The tests are the first two in `tests/tools/report/test_report_long_runs.py`. The thinning's test of a spike now asks for its
 very round.

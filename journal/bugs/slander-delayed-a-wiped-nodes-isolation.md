@@ -8,4 +8,4 @@ Found by a model that attacked the controller. It took 137 rounds, where `durabl
 
 **Cost.** While their digests differ, a restarted node may be sent records that it still has.
 
-**Test.** `test_so_does_one_that_took_the_slander_before_it_met_its_keeper_again` in `tests/control/test_control_records.py`.
+**Test.** `test_so_does_one_that_took_the_slander_before_it_met_its_keeper_again` in `tests/control/test_control_slander.py`.
