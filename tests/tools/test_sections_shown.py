@@ -115,6 +115,24 @@ def test_the_live_page_tells_the_same(sailed):
     assert island.view("")["rows"]["wiring"] == []
 
 
+def test_the_live_page_shows_a_line_that_its_relay_has_opened(monkeypatch):
+    frames, encode = [], log.encode
+    monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
+    surge = {"at": 300, "do": "load", "nodes": ["s/stbd"], "scale": 1.6}
+    ease, restore = surge | {"at": 380, "scale": 1}, {"at": 450, "do": "restore", "lines": TIE}
+    scenario = ship(surge, ease, restore, aft_kw=100, tie={"max_a": 80})
+    run = gridsieve.run(scenario, engine="virtual", workers=1)
+    (trip,) = run.verdict.islands[0].trips
+    fleet = watched(run.scenario, frames)
+    island = fleet.island_of("s/a")
+    for round, is_open in ((trip.round, False), (trip.round + 1, True), (450, True), (451, False)):
+        island.advance(round, [])
+        drawn = {wire["half"]: wire["state"] for wire in island.view("")["rows"]["wiring"]}
+        assert (drawn.get(0) == "open") == island.tile().words.endswith("2 sections") == is_open
+    told = [one.words for one in fleet.news("s", "")["items"] if "closed" in one.words]
+    assert told == [one.words for one in drawing(run).reclosings] != []
+
+
 def test_check_says_which_sections_can_carry_their_load():
     surge = {"at": 450, "do": "load", "nodes": ["s/stbd"], "scale": 1.4}
     analysis = check.analyse(ship(SPLIT, DARK, surge))

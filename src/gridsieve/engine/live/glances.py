@@ -15,7 +15,13 @@ from gridsieve.records import log
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import Broken, Isolated, Marked, Observation
 from gridsieve.records.payload import Payload
-from gridsieve.records.raw import PEAK_COLUMNS, PLANT_COLUMNS, ROW_SIZE, plant_size
+from gridsieve.records.raw import (
+    EQUIPMENT_COLUMNS,
+    PEAK_COLUMNS,
+    PLANT_COLUMNS,
+    ROW_SIZE,
+    plant_size,
+)
 from gridsieve.records.segment import PLANT, Rows, SegmentKey, StreamId
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
 
@@ -56,6 +62,14 @@ class Excursion(Struct, array_like=True):
         return self.until - 1
 
 
+class OpenRelays(Struct, array_like=True):
+    """From this round on, just these relays of an island are open."""
+
+    island: int
+    round: int
+    relays: list[int]
+
+
 class Sighting(Struct, array_like=True):
     """What one host of a cell has seen."""
 
@@ -76,7 +90,7 @@ class Crew(Struct, array_like=True):
 
 
 class Glance(Struct):
-    """``ran`` and ``excursions`` are only for the live page."""
+    """``ran``, ``excursions`` and ``relays`` are only for the live page."""
 
     host: int
     progress: list[Progress]
@@ -85,6 +99,7 @@ class Glance(Struct):
     marks: list[Isolated | Marked] = []
     ran: list[Ran] = []
     excursions: list[Excursion] = []
+    relays: list[OpenRelays] = []  # as its rows begin, and after each change
     number: int = 0  # of the segment
 
 
@@ -170,6 +185,7 @@ class Glancer:
         for own in rows:
             if own.node == PLANT:
                 glance.excursions += self._excursions(own)
+                glance.relays += _open_relays(self._islands[own.island], own)
             else:
                 for span in _spans(own):
                     nodes[own.island, *span].append(own.node)
@@ -189,6 +205,16 @@ class Glancer:
                 span = int(ends[0]) - 1, int(ends[-1]), len(ends)
                 worst = float(least[own, bus].min()), float(most[own, bus].max())
                 yield Excursion(number, quantity, bus, *span, worst)
+
+
+def _open_relays(island: Island, rows: Rows) -> Iterator[OpenRelays]:
+    if count := island.relay_count:
+        block = plant_rows(island, rows.data)
+        end = block.shape[1] - len(EQUIPMENT_COLUMNS) * len(island.equipped_buses)
+        is_open = ~np.isnan(block[:, end - count : end])  # by their `tripped_round`
+        changes = np.diff(is_open, axis=0, prepend=~is_open[:1]).any(axis=1)
+        for row, own in zip(block[changes], is_open[changes], strict=True):
+            yield OpenRelays(rows.island, int(row[0]) - 1, np.flatnonzero(own).tolist())
 
 
 def _spans(rows: Rows) -> list[tuple[int, int]]:

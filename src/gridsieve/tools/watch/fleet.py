@@ -48,6 +48,8 @@ class FleetView:
         seen = ByKind(s for one in outlook.glances for own in one.sightings for s in own.seen)
         if self._take_orders(seen):
             self._schedule()
+        for opened in (one for glance in outlook.glances for one in glance.relays):
+            self._islands[opened.island].switchings.take_relays(opened.round, opened.relays)
         for rows in outlook.rows:
             self._islands[rows.island].take_plant(rows.data)
         before, marks = list(self._cells.rounds), defaultdict(list)

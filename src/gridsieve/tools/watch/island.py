@@ -84,7 +84,7 @@ class IslandView:
         self._buses = [self._names.index(f"{self.name}/{bus.name}") for bus in island.bus_order]
         self._columns, self._limits = glances.columns(island), glances.limits(settings)
         self._plant: deque[Array] = deque()
-        self._switchings = Switchings(island, settings)
+        self.switchings = Switchings(island, settings)
         self._round = 0
         self._last_rows = [0] * count
         self._doubts: dict[tuple[int, int], tuple[str, int, str]] = {}  # by observer and subject
@@ -106,7 +106,7 @@ class IslandView:
         """Take this island's part of all events, which grow as the run goes on."""
         self._scheduled = {bus: fleet[bus] for bus in self._names if bus in fleet}
         own = sorted({hit.event for hits in self._scheduled.values() for hit in hits})
-        self._switchings.schedule([listed[n] for n in own if listed[n].kind.moves_grid])
+        self.switchings.schedule([listed[n] for n in own if listed[n].kind.moves_grid])
         self._follow_hijacks()
 
     def _follow_hijacks(self) -> None:
@@ -132,7 +132,7 @@ class IslandView:
             self.plant_until = int(block[-1, 0])
             while self._plant[0][-1, 0] < self.plant_until - WINDOW_ROUNDS:
                 self._plant.popleft()
-            for one in self._switchings.reclosings([*self._plant]):
+            for one in self.switchings.reclosings([*self._plant]):
                 self._feed.append(Item(one.round, "event", f"{self.name}/{one.start}", one.words))
 
     def advance(self, round: int, marks: list[Marked]) -> None:
@@ -199,7 +199,7 @@ class IslandView:
         )
         silent = dots.count("stale") + dots.count("down")
         also = f", {silent} silent" if silent else ""
-        split = self._switchings.at(self._round - 1).words
+        split = self.switchings.at(self._round - 1).words
         for tone, words, holds in (
             ("broken", "past a limit", self.is_unsafe),
             ("broken", f"broke {', '.join(self.broken)}", self.broken),
@@ -263,7 +263,7 @@ class IslandView:
             if (verdict := self._verdict(observer, subject)) != "trusted"
         ]
         rows = {"events": happened, "worst": worst, "held": held} | self._lines(first)
-        wires = self._switchings.at(end - 1).wires
+        wires = self.switchings.at(end - 1).wires
         rows["wiring"] = [wire | {"round": 0, "until": end + 1} for wire in wires]
         used = lanes(self._island, [*happened, *worst])
         used += _BLANK_LANES[len(used) :]
@@ -402,7 +402,7 @@ class IslandView:
         quantity, bus = excursion.quantity, self._buses[excursion.bus]
         if quantity == "share" and any(excursion.first in s for s in self._hijacks.get(bus, [])):
             return
-        is_dead = bus in self._switchings.at(excursion.first).dead  # which its tile says
+        is_dead = bus in self.switchings.at(excursion.first).dead  # which its tile says
         if is_dead and max(excursion.extremes) <= self._limits[quantity][1]:
             return
         middle = sum(self._limits[quantity]) / 2
@@ -442,7 +442,7 @@ class IslandView:
         count = int(at.max(initial=0)) + 1
         health = self._health(first, count)[at][:, buses]
         if quantity == "voltage":
-            dead = self._switchings.dead(first, count)[at][:, buses]
+            dead = self.switchings.dead(first, count)[at][:, buses]
             ends = wiring.without_dead(ends, dead, self._limits[quantity][1])
         turns = [round for round in events.turning_points(self._hits) if 0 <= round - first < count]
         for code, word in enumerate(HEALTH):

@@ -1,4 +1,4 @@
-"""One island's lines, as the events of a run that is going on open and close them."""
+"""One island's lines, as the events and relays of a run that is going on open and close them."""
 
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
@@ -11,10 +11,12 @@ from msgspec.structs import replace
 
 from gridsieve.engine.live import glances
 from gridsieve.judge.equipment import equipped
+from gridsieve.judge.protection import protected
 from gridsieve.judge.terms import Array
 from gridsieve.records.raw import EQUIPMENT_COLUMNS
-from gridsieve.scenario.conditions import conditions
+from gridsieve.scenario.conditions import Conditions, conditions
 from gridsieve.scenario.model import Event, Island, Scenario
+from gridsieve.scenario.protection import relays
 from gridsieve.tools.report import wiring
 
 _MOST_KEPT: Final = 256  # states of the wiring
@@ -23,12 +25,15 @@ _MOST_KEPT: Final = 256  # states of the wiring
 class Wired(NamedTuple):
     words: str = ""  # empty while it is in one section
     wires: Sequence[dict[str, Any]] = ()  # for the ring
-    dead: frozenset[int] = frozenset()  # of ``Island.points``
+    dead: frozenset[int] = frozenset()  # of ``Island.points``, by events alone: a trip is an alarm
 
 
 class Switchings:
     def __init__(self, island: Island, scenario: Scenario) -> None:
         self._island, self._scenario = island, scenario
+        self._relays = relays(island)
+        self._open: dict[int, list[int]] = {0: []}  # by round: the relays that are open from then
+        self._edges: set[int] = set()  # of the events
         self._changes: list[int] = []  # the rounds in which a section may form, die or end
         self._untold: set[int] = set()  # those in which a line may close
         self._known: set[int] = set()
@@ -36,15 +41,34 @@ class Switchings:
 
     def schedule(self, events: list[Event]) -> None:
         """Take all of the island's events."""
-        if not any(event.lines for event in events):
+        if not (self._relays or any(event.lines for event in events)):
             return
         self._scenario = replace(self._scenario, events=events)
-        self._wired.cache_clear()
         edges = (at for one in events if one.do != "load" for at in (one.at, one.until))
-        self._changes = sorted({at for at in edges if at is not None})
+        self._edges = {at for at in edges if at is not None}
+        self._revise()
         closings = {one.until if one.do == "line" else one.at for one in events if one.lines}
         self._untold |= {at for at in closings if at} - self._known
         self._known |= self._untold
+
+    def take_relays(self, round: int, opened: list[int]) -> None:
+        """After a takeover, this also replaces what the last owner showed of later rounds."""
+        known = {at: own for at, own in self._open.items() if at < round}
+        if not known or opened != known[max(known)]:
+            known[round] = opened
+        if known != self._open:
+            self._open = known
+            self._revise()
+
+    def _revise(self) -> None:
+        self._changes = sorted({*self._edges, *self._open})
+        self._wired.cache_clear()
+
+    def _protected(self, planned: Conditions, first: int) -> Conditions:
+        is_open = np.zeros((len(planned.line_closed), len(self._relays)), bool)
+        for round, opened in self._open.items():
+            is_open[max(round - first, 0) :] = np.isin(range(len(self._relays)), opened)
+        return protected(planned, self._relays, is_open)
 
     def at(self, round: int) -> Wired:
         place = bisect_right(self._changes, round)
@@ -59,12 +83,14 @@ class Switchings:
         return found
 
     def _find(self, round: int) -> Wired:
-        now = conditions(self._scenario, self._island, round, round + 1)
+        planned = conditions(self._scenario, self._island, round, round + 1)
+        now = self._protected(planned, round)
         sections = wiring.sections(self._island, now, 0)
         count, dead = len({*sections.labels[0]}), len({*sections.labels[sections.dead]})
         words = f"{count} sections, {dead} dead" if dead else f"{count} sections"
         wires = list(wiring.wires(self._island, now, 0))
-        points = frozenset(np.flatnonzero(sections.dead[0]).tolist())
+        switched_off = wiring.sections(self._island, planned, 0).dead[0]
+        points = frozenset(np.flatnonzero(switched_off).tolist())
         return Wired(words if count > 1 else "", wires, points)
 
     def reclosings(self, blocks: list[Array]) -> Iterator[wiring.Reclosing]:
@@ -79,7 +105,7 @@ class Switchings:
             columns, at = glances.columns(island), wiring.names(island).index
             voltage = rows[:, columns["voltage"][0]]
             voltage = voltage[:, self._bus_of_each_point()]
-            now = conditions(self._scenario, island, first, stop)
+            now = self._protected(conditions(self._scenario, island, first, stop), first)
             if equipment := [at(bus.name) for bus in island.equipped_buses]:
                 recorded = np.full((len(EQUIPMENT_COLUMNS), *voltage.shape), np.nan)
                 tail = rows[:, -len(EQUIPMENT_COLUMNS) * len(equipment) :]
