@@ -1,5 +1,6 @@
 """A program that makes its own estimates and marks, which are then what is judged."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -360,6 +361,29 @@ def test_a_wrapped_program_that_dies_after_its_last_answer_fails_the_run(shell):
         f'command = ["sh", "-c", "{sys.executable} fw.py; exit $?"]\n'
     )
     shell("run", "s.toml", "--engine", "virtual", "--no-report", "--out", "o", expect=3)
+
+
+def test_a_program_that_is_starved_of_its_core_still_shows_that_it_dies(shell):
+    """Beside the hog it gets a seventieth of a core, so that 0.03 s of work take 2 s."""
+    core = min(os.sched_getaffinity(0))
+    (shell.folder / "fw.py").write_text(
+        "import os, sys, time\ninput(); print('ready', flush=True)\n"
+        "for words in map(str.split, sys.stdin):\n"
+        f"    if words[0] == '99': os.sched_setaffinity(0, [{core}]); os.nice(19)\n"
+        "    print(words[0], words[2], flush=True)\n"
+        "    end = time.process_time() + 0.03\n"
+        "    while words[0] == '99': time.process_time() < end or os._exit(1)\n"
+    )
+    command = f'["sh","-c","{sys.executable} fw.py; exit $?"]'
+    program = f'program=[{{nodes=["isle/0"],command={command},timeout_s=60}}]'
+    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as hog:
+        try:
+            os.sched_setaffinity(hog.pid, [core])
+            options = "--engine=virtual", "--rounds=100", "--no-report", "--out=o"
+            done = shell("run", "small.toml", *options, "--set", program, expect=3)
+        finally:
+            hog.kill()
+    assert "isle/0: in round 99, program" in done.stdout + done.stderr
 
 
 def test_the_run_does_not_wait_for_an_idle_thread_until_a_watchdog_bites(shell):

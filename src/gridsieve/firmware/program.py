@@ -22,6 +22,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.firmware.grace import GRACE_S, Grace
 from gridsieve.plugins import fixing, view
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
@@ -35,7 +36,7 @@ _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
 _ROUND, _OWED, _NEIGHBORS, _PID = range(4)  # the cells of the memory that `Pipes` share
-_EXIT_S: Final = 1.0  # to end once its input or output is closed, as a core dump may take
+_PIPE_BYTES: Final = 65536
 _LOOK_S: Final = 0.002
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
@@ -79,19 +80,24 @@ def start(
     return process
 
 
-def exit_deadline() -> float:
-    return time.monotonic() + _EXIT_S
+def settle(programs: "list[Pipes]") -> None:
+    """Let each finish what it does after its last answer, so that a crash in that shows."""
+    waits = [Grace(pipes.pid) for pipes in programs if not pipes.owes()]
+    while waits := [grace for grace in waits if grace.goes_on() and not grace.is_at_rest]:
+        time.sleep(_LOOK_S)
 
 
 def dismiss(programs: "list[Pipes]") -> None:
     """The run is over: close their input, and give them time to write their files and exit."""
-    deadline = exit_deadline()
-    running = [pipes for pipes in programs if pipes.near_ends]
-    for pipes in running:
+    waits = {pipes: Grace(pipes.pid) for pipes in programs if pipes.near_ends}
+    for pipes in waits:
         pipes.end_input()
-    for pipes in running:
-        pipes.await_exit(deadline)
-        pipes.close()
+    while waits:
+        for pipes, grace in list(waits.items()):
+            if pipes.has_exited() or not grace.goes_on():
+                pipes.close()
+                del waits[pipes]
+        time.sleep(_LOOK_S)
 
 
 class ProgramAnswer(NamedTuple):
@@ -141,22 +147,19 @@ class Pipes:
         self._shared[_PID] = pid
         self.close_far_ends()
 
-    def check_alive(self, deadline: float) -> None:
-        """Raise if it has crashed since its last answer. It has until the deadline to rest."""
-        pid = self._shared[_PID]
-        # One look can miss both a child that dies and the wrapper that this wakes.
-        while time.monotonic() < deadline and (_is_busy(pid) or _is_busy(pid)):
-            time.sleep(_LOOK_S)
-        if (status := kernel.condition(pid)[1]) and not self.owes():
+    @property
+    def pid(self) -> int:
+        return self._shared[_PID]
+
+    def check_alive(self) -> None:
+        """Raise if it has crashed since its last answer."""
+        if (status := kernel.condition(self.pid)[1]) and not self.owes():
             raise self.failure(children.ending(os.waitstatus_to_exitcode(status)))
 
-    def await_exit(self, deadline: float) -> None:
-        """Discard its output, until it has closed that and has exited."""
-        while (left_s := deadline - time.monotonic()) > 0 and self._poll.poll(1000 * left_s):
-            if not os.read(self.output, select.PIPE_BUF):
-                if kernel.condition(self._shared[_PID])[0] == "Z":
-                    return
-                time.sleep(_LOOK_S)
+    def has_exited(self) -> bool:
+        """And whether all that it started have closed its output, which is discarded."""
+        is_closed = bool(self._poll.poll(0)) and not os.read(self.output, _PIPE_BYTES)
+        return is_closed and kernel.condition(self.pid)[0] == "Z"
 
     def send(self, line: bytes) -> None:
         os.write(self.input, line + b"\n")
@@ -304,20 +307,13 @@ class ProgramProcess:
 
     def _death(self, otherwise: str) -> SimulatorError:
         try:
-            return self._failure(children.ending(self._process.wait(_EXIT_S)))
+            return self._failure(children.ending(self._process.wait(GRACE_S)))
         except subprocess.TimeoutExpired:
             return self._failure(otherwise)
 
     def _failure(self, how: str) -> SimulatorError:
         self.close()
         return self.pipes.failure(how, self._round)
-
-
-def _is_busy(pid: int) -> bool:
-    """Whether the main thread of a process, or of one below it, runs or waits for a disk."""
-    with suppress(OSError):  # one has just ended
-        return any(kernel.condition(one)[0] in "RD" for one in kernel.family(pid))
-    return False
 
 
 def _is_whole(line: bytes) -> bool:

@@ -5,12 +5,14 @@ import os
 import resource
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 from gridsieve._native import syscalls
 from gridsieve.system.children import set_adopting
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
 _REAPED_TICKS = slice(13, 15)  # likewise: the CPU time of the children that it has waited for
+_OWN_TICKS = slice(11, 13)
 _RLIMIT_LOCKS = 10  # a limit that is inherited, and that Linux no longer enforces
 _ADOPTERS: list[int] = []  # of this process's ancestors
 
@@ -45,6 +47,25 @@ def condition(pid: int) -> tuple[str, int]:
         columns = _stat(f"/proc/{pid}")
         return columns[0].decode(), int(columns[_EXIT_CODE]) if columns[0] == b"Z" else 0
     return "Z", 0
+
+
+class Thread(NamedTuple):
+    state: str
+    cpu_s: float
+
+
+def thread(pid: int, number: int) -> Thread:
+    with suppress(OSError):  # it has just been reaped
+        columns = _stat(f"/proc/{pid}/task/{number}")
+        ticks = sum(map(int, columns[_OWN_TICKS]))
+        return Thread(columns[0].decode(), ticks / os.sysconf("SC_CLK_TCK"))
+    return Thread("X", 0.0)
+
+
+def own_threads(pid: int) -> list[int]:
+    with suppress(OSError):
+        return list(map(int, os.listdir(f"/proc/{pid}/task")))
+    return []
 
 
 def state(pid: int) -> str:
@@ -90,7 +111,7 @@ def _tree(pid: int, below: set[int]) -> dict[int, bool]:
 
 def threads(pid: int) -> set[int]:
     """Of a process and of those below it."""
-    return {int(name) for one in family(pid) for name in os.listdir(f"/proc/{one}/task")}
+    return {number for one in family(pid) for number in own_threads(one)}
 
 
 def _founder(pid: int) -> int:

@@ -22,7 +22,7 @@ from gridsieve.engine.node.writers import Writer
 from gridsieve.engine.virtual.network import LinkEnds, connect
 from gridsieve.faults import timeline
 from gridsieve.faults.seeds import derive
-from gridsieve.firmware.program import dismiss, exit_deadline
+from gridsieve.firmware.program import dismiss, settle
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins import plants
 from gridsieve.records.raw import ROW_SIZE, Notes, RoundLog, plant_row
@@ -126,10 +126,10 @@ class BaseWorld:
             self._position[0] = 0
 
     def check_programs(self, stations: list[Station]) -> None:
-        deadline = exit_deadline()
+        settle([pipes for one in stations if one.node for pipes in one.node.pipes()])
         for station in stations:
             if station.node is not None:
-                station.node.check_program(deadline)
+                station.node.check_program()
 
     def close(self) -> None:
         """A node and its station refer to each other, so neither would be freed by itself."""

@@ -34,7 +34,7 @@ from gridsieve.engine.live.processes.status import (
 )
 from gridsieve.engine.live.processes.worker import Birth
 from gridsieve.faults.timeline import Step
-from gridsieve.firmware.program import Pipes, exit_deadline
+from gridsieve.firmware.program import Pipes
 from gridsieve.records.observations import (
     Continued,
     CpuSpent,
@@ -150,7 +150,8 @@ class ForkServer:
         self._rounds.finish(running if self._started else {}, self._clock.period)
         self._await_fmus(running if self._started else {})
         if self._started:
-            self._programs.check(self._pids.values(), exit_deadline())
+            self._programs.settle()
+            self._programs.check(self._pids.values())
         for pid in self._living():
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():

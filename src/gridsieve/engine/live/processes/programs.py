@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from gridsieve.errors import SimulatorError
-from gridsieve.firmware.program import Pipes, dismiss
+from gridsieve.firmware.program import Pipes, dismiss, settle
 from gridsieve.records.observations import Failed
 
 _LOOK_S = 0.005
@@ -20,11 +20,14 @@ class ProgramWatch:
         pipes.close_far_ends()
         self._pipes[pid] = node, pipes
 
-    def check(self, pids: Iterable[int], deadline: float = 0.0) -> None:
+    def settle(self) -> None:
+        settle([pipes for _, pipes in self._pipes.values()])
+
+    def check(self, pids: Iterable[int]) -> None:
         """Before these nodes are killed: afterwards nobody knows how their programs ended."""
         for node, pipes in (self._pipes[pid] for pid in pids if pid in self._pipes):
             try:
-                pipes.check_alive(deadline)
+                pipes.check_alive()
             except SimulatorError as error:
                 self._tell(Failed(0, f"{node}: {error}"))
 
