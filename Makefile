@@ -12,9 +12,11 @@ PYTEST := $(BIN)/python -m pytest -q -n auto --maxprocesses 32 --dist loadgroup
 SOURCES := pyproject.toml setup.py MANIFEST.in \
 	$(shell find src/gridsieve -name __pycache__ -prune -o -type f ! -name vega.js -print | sort)
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
-INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
+DIGEST := $(firstword $(shell sha256sum $(SOURCES) | sha256sum))
+COMPILED := $(VENV)/compiled-$(DIGEST)
+INSTALLED := $(VENV)/installed-$(DIGEST)
 
-.PHONY: help install dev wheel tools demo test quick lint bench clean
+.PHONY: help compile install dev wheel tools demo test quick lint bench clean
 .NOTPARALLEL:
 
 help:
@@ -27,6 +29,8 @@ help:
 	@echo "make lint     check style, types and the rules on imports"
 	@echo "make bench    run the benchmarks; pass options in ARGS"
 	@echo "make clean    remove $(VENV) and build products, but no runs"
+
+compile: $(COMPILED)
 
 install: $(INSTALLED)
 
@@ -68,10 +72,16 @@ $(VENV)/ready:
 	$(INSTALL) "pip>=26.3"
 	@touch $@
 
-$(INSTALLED): $(VENV)/ready
-	@echo "Compiling and installing gridsieve into $(VENV). This takes a few minutes."
-	@rm -rf build src/*.egg-info $(VENV)/installed-*
-	$(INSTALL) ".[notebook]"
+# A folder with one wheel. It needs no library in .venv, so those can be installed meanwhile.
+$(COMPILED): $(VENV)/ready
+	@echo "Compiling gridsieve for $(VENV). This takes a few minutes."
+	@rm -rf build src/*.egg-info $(VENV)/compiled-* $(VENV)/installed-*
+	$(BIN)/python -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir build/wheel .
+	@mv build/wheel $@
+
+$(INSTALLED): $(COMPILED)
+	@$(BIN)/python -m pip uninstall --quiet --quiet --yes gridsieve
+	$(INSTALL) "$$(echo $</*.whl)[notebook]"
 	@touch $@
 
 $(DEV)/editable: $(DEV)/libraries setup.py $(wildcard src/gridsieve/_native/*.[ch])
