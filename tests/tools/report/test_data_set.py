@@ -103,7 +103,8 @@ def test_line_currents_and_setpoints_are_the_controllers(tapped):
     assert len(both) == 4 * 120 and both.true_setpoint.equals(both.setpoint)
 
 
-def test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv(tmp_path):
+@pytest.mark.parametrize("seed", range(1, 151))
+def test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv(tmp_path, seed):
     """The rounding decides, so that about one seed in eight loses a round."""
     buses = [
         {"name": "p", "rating_kw": 20, "max_kw": 10, "mppt": True},
@@ -114,11 +115,9 @@ def test_no_line_current_is_lost_as_a_battery_runs_out_beside_pv(tmp_path):
     lines = [{"from": a, "to": b, "ohm": 0.03} for a, b in ("pb", "bc", "cd")]
     links = [list(pair) for pair in ("pb", "bc", "cd", "dp", "pc", "bd")]
     island = {"name": "i", "dynamics": True, "buses": buses, "lines": lines, "links": links}
-    for seed in range(1, 151):
-        scenario = gridsieve.build({"rounds": 120, "island": [island]}, seed=seed)
-        out = tmp_path / str(seed)
-        export(gridsieve.run(scenario, engine="virtual", report=False).folder, out)
-        assert pd.read_parquet(out / "readings.parquet").current_pu.notna().all()
+    scenario = gridsieve.build({"rounds": 120, "island": [island]}, seed=seed)
+    export(gridsieve.run(scenario, engine="virtual", report=False).folder, tmp_path / "out")
+    assert pd.read_parquet(tmp_path / "out/readings.parquet").current_pu.notna().all()
 
 
 class Hears(Screened):
