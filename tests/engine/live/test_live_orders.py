@@ -65,7 +65,7 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
     wait_for(is_fresh)
     ran = {node for glance in glances for one in glance.ran if one.first < 30 for node in one.nodes}
     assert ran == {*range(6)}
-    assert min(rows.first_round for rows in feed.poll({0: 0}).rows) == 0
+    assert min(rows.first_round for rows in wait_for(lambda: feed.poll({0: 0})).rows) == 0
     status, stopped = command("stop", commands[-1].out)
     for each in commands:
         each.ends(0)
