@@ -74,6 +74,7 @@ def run(
             config = RemoteConfig(out.absolute(), hosts, secret, scenario, slowdown, resume)
             config.code = archive.pack(copy, public=False) if (copy := current()) else None
             remotes = exits.enter_context(closing(Remotes(config, hosts.addresses(), note)))
+            exits.callback(lambda: remotes.await_exits() if seat.has_verdict else None)
             seat.tend = partial(_tend, seat, remotes)
         exits.enter_context(tables.serving(seat, scenario, verdicts.workers))
         exits.enter_context(closing(seat))

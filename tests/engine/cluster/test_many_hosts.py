@@ -233,20 +233,21 @@ def test_two_hosts_go_on_after_both_have_ended_and_either_disk_has_the_run(part,
 
 
 def test_a_failed_sync_ends_its_host_and_deletes_nothing(part, write, mishaps):
+    """Time waits, so a round without a row was lost, and not skipped."""
     write("open_ended = true\n" + scenario(ENDLESS))
     first, second = (
-        part(index, 2, *SPREAD, env=mishaps.env() if index else {}) for index in (0, 1)
+        part(index, 2, "--spread", env=mishaps.env() if index else {}) for index in (0, 1)
     )
-    first.reach(40)
+    first.logs(40)
     mishaps.bad_disk.touch()
     second.ends(3)
     assert "host-1/" in second.text and re.search("Input/output error|disk I/O error", second.text)
-    second = part(1, 2, *SPREAD)
+    second = part(1, 2, "--spread")
     second.says("started")
     operator.stop(second.out)
     for command in (first, second):
         command.ends(0)
-    assert {*range(30)} < first.rounds_of("isle-0/1")
+    assert {*range(40)} < first.rounds_of("isle-0/1")
 
 
 def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):
@@ -263,9 +264,17 @@ def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):
     assert "another secret" in first.text
 
 
-def test_ctrl_c_on_host_0_ends_the_parts_that_it_started(start, write):
+SLOW_TO_EXIT = """
+import atexit, sys, time
+if any("far_end" in word for word in sys.orig_argv):
+    atexit.register(time.sleep, 2.5)
+"""
+
+
+def test_ctrl_c_on_host_0_ends_the_parts_that_it_started(start, write, patched):
     write(scenario(ENDLESS, islands=2))
-    run = start("out", "--hosts", ",".join(NAMES[:2]), "--port", free_port())
+    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port()
+    run = start("out", *hosts, env=patched(SLOW_TO_EXIT))
     run.reach(30)
     family = run.family()
     run.signal_all(signal.SIGINT)

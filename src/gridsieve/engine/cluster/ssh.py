@@ -30,6 +30,7 @@ from gridsieve.system.caching import cached_property
 
 RETRY_S = 2.0
 _ENDING_S = 2.0
+_PARTING_S = 10.0
 _TOLD_BYTES = 2000
 _FAR_END = "gridsieve.runner.far_end"
 _FAILED = 3
@@ -115,9 +116,12 @@ class _Remote:
         Thread(target=self.process.wait, daemon=True).start()
         self._output.close()
 
-    def end(self, deadline: float) -> None:
+    def wait(self, deadline: float) -> None:
         with suppress(subprocess.TimeoutExpired):
             self.process.wait(max(0.0, deadline - time.monotonic()))
+
+    def end(self, deadline: float) -> None:
+        self.wait(deadline)
         self.process.kill()
         self.process.wait()
         self._output.close()
@@ -184,6 +188,14 @@ class Remotes:
     def complaints(self) -> dict[int, str]:
         """By host, why its part has failed."""
         return {host: one.complaint() for host, one in self._remotes.items() if one.process.poll()}
+
+    def await_exits(self) -> None:
+        """After the verdict they exit by themselves. One that is frozen or cut off is left be."""
+        deadline = time.monotonic() + _PARTING_S
+        for remote in self._remotes.values():
+            remote.hang_up()
+        for remote in self._remotes.values():
+            remote.wait(deadline)
 
     def close(self) -> None:
         deadline = time.monotonic() + _ENDING_S
