@@ -39,6 +39,10 @@ It limits only the rise. A floor as well would force a current on the bus when a
 The ceiling lies one step above the last share. Had the table that in every round, the judge would take a genset for always at its limit, and ask nothing of its share. So it is recorded only while it binds.
 Noise alone makes it bind for a round or two. So it never counts against the island's capacity, and counts as a moving limit only after 20 rounds, if it began in a disturbed island.
 
+Some grids with a ramp collapsed. Of 310 drawn runs of up to 16 controllers, three fell under 0.7 only with their ramps. All three were physics: a step, a trip or a limit took more than the other converters had at 1.5, and the verdict gave no failure without a cause.
+A fourth kind was the plant's fault, and showed only when every source had a ramp and the island had dynamics. After a *drop* of load the voltage loop undershoots, to 0.333 where 0.35 was needed, while the capacitors fill in. The ceiling followed that dip, and no genset could get back. 5 of 12 such runs collapsed.
+Now a ceiling falls only as far as the section's loads allow, and none of the 12 does. A lag on its fall would have done too, but would let a genset rise faster than its ramp even where other sources could help.
+
 ## The cut-out
 
 An isolated genset went on at 150% of its rating, since isolation shuts out only messages. A relay must disconnect it on more than `f` isolations, whatever its malware does.

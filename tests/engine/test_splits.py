@@ -1,13 +1,9 @@
 """The ferry's tie opens and closes, on each plant."""
 
-from pathlib import Path
-
 import pytest
 
 import gridsieve
 from tests.plant.plant_wrapped import Wrapped
-
-FERRY = Path(__file__).parents[2] / "examples/ferry.toml"
 
 
 @pytest.mark.parametrize(
@@ -15,7 +11,10 @@ FERRY = Path(__file__).parents[2] / "examples/ferry.toml"
 )
 def test_the_ferry_holds_with_a_liar_and_no_meter(tmp_path, overrides):
     run = gridsieve.run(
-        gridsieve.load(FERRY, overrides=overrides), tmp_path / "run", engine="virtual", report=False
+        gridsieve.load("ferry", overrides=overrides),
+        tmp_path / "run",
+        engine="virtual",
+        report=False,
     )
     assert run.verdict.status == "held" and run.verdict.promises["agreement"] == "held"
     plant = run.frame("plant").set_index(["round", "node"])

@@ -167,7 +167,9 @@ class Island:
         self.unwatched = unwatched(self)
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
         shed = [part.during & part._had_to_shed() for part in self.sections()]
-        self.grid.find_stir(self.quiet & ~lately(np.any(shed, axis=0), SETTLE))
+        self.grid.find_stir(
+            self.quiet & ~lately(np.any(shed, axis=0), SETTLE), self.column["share"]
+        )
 
     def sections(self) -> Iterator["Island"]:
         """The island as each powered section sees it. That holds only `during` its rounds."""

@@ -118,6 +118,8 @@ class Grid:
         floor, self.ceiling = np.clip(limits, -1.5, 1.5) * (self.converts & ~self.tripped)
         self.floor = np.minimum(floor, self.ceiling)
         self.tracks = stated("mppt", False)[:n] > 0
+        by_charge = (stated("capacity_kwh", 0) > 0) & spec.get("share_by_charge", False)
+        self.holds_back = ((stated("standby", False) + stated("min_soc", 0) > 0) | by_charge)[:n]
         self.shed_below, self.shed = stated("shed_below", -np.inf), np.zeros(self.load.shape, bool)
         self.stated_load, self._stated = self.load, self.moving
         self._find_sections()
@@ -202,13 +204,25 @@ class Grid:
         limits = np.clip([self.floor, self.ceiling], -1, 1) * self.rating
         return np.c_[self.load, *limits] / self.rating[self.converts].min()
 
-    def find_stir(self, left_alone: np.ndarray) -> None:
+    def felt(self, share: np.ndarray) -> np.ndarray:
+        """`moving`, but a limit that holds a source back moves only as far as the share does."""
+        limits = np.array([self.floor, self.ceiling])
+        was, had = np.concatenate([limits[:, :1], limits[:, :-1]], 1), np.r_[share[:1], share[:-1]]
+        way = np.array([-1, 1])[:, None, None]
+        pushed = np.where(way * limits < np.minimum(way * was, way * had), limits - had, 0)
+        let = np.where((way * limits > way * was) & (way * share > way * was), share - was, 0)
+        own = np.nan_to_num(pushed + let).cumsum(axis=1) * self.rating
+        own = np.c_[self.load, *own] / self.rating[self.converts].min()
+        held = np.r_[np.zeros(self.load.shape[1], bool), self.holds_back, self.holds_back]
+        return np.where(held, own, self.moving)
+
+    def find_stir(self, left_alone: np.ndarray, share: np.ndarray) -> None:
         """In those rounds, unless the scenario stirs, a value counts only beyond its own range."""
 
         def widest(values: np.ndarray) -> np.ndarray:
             return (window(values).max() - window(values).min()).max(axis=1).to_numpy()
 
-        now = self.moving
+        now = self.felt(share)
         before = np.r_[now[:1], now[:-1]]
         beyond = now - now.clip(window(before).min().to_numpy(), window(before).max().to_numpy())
         answers = (left_alone & (widest(self._stated) <= 0.01))[:, None]

@@ -1,5 +1,7 @@
 """Virtual runs, seen only through the command and its files."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from outside_campaign import trial
@@ -48,6 +50,12 @@ def test_the_promises_hold_with_batteries_and_relays(shell, dynamics):
     options = "--no-report", *VIRTUAL, "--set", f"island.dynamics={dynamics}"
     done = shell("run", "harbour", "--out", "run", *options)
     assert check(shell.folder / "run", done.returncode) == []
+
+
+def test_the_promises_hold_with_sources_that_hold_back(shell):
+    village = Path(__file__).parents[2] / "examples" / "sites" / "village.toml"
+    done = shell("run", village, "--rounds", 3000, "--out", "run", "--no-report", *VIRTUAL)
+    assert check(shell.folder / "run", done.returncode) == [] and done.returncode == 0
 
 
 def test_overrides_are_saved_and_the_saved_scenario_gives_the_same_tables(shell):

@@ -199,6 +199,15 @@ def test_a_genset_rises_at_its_ramp_and_falls_at_once(tmp_path, dynamics):
     assert not island.assumptions_left and not island.false_alarms
 
 
+@pytest.mark.parametrize("kw_per_s", [1, 5])
+def test_gensets_that_a_drop_of_load_unloads_can_still_carry_the_rest(tmp_path, kw_per_s):
+    """Their current dips under the load while the capacitors give back what the drop put in."""
+    tables = {"rounds": 500, "converters": {"dynamics": True}}
+    built = site(load(250, "x", 0.5), each={"ramp_kw_per_s": kw_per_s}, load_kw=90, **tables)
+    verdict = run(built, tmp_path).verdict
+    assert verdict.harm.voltage_min > 0.97 and verdict.status == "held"
+
+
 def test_a_ramp_that_controllers_keep_pressing_on_excuses_no_disagreement(tmp_path):
     lie = LIE | {"attack": "offset", "share": -0.05, "nodes": ["i/c"]}
     built = site(lie, each={"ramp_kw_per_s": 2}, load_kw=60, control=PLAIN)

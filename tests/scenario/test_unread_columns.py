@@ -112,7 +112,7 @@ def limits_of(site, heading, keys):
 @pytest.mark.parametrize(
     "key, meant",
     [
-        *[(key, None) for key in ("min_soc", "max_soc", "final_soc", "shed_above", "peak_kw")],
+        *[(key, None) for key in ("low_soc", "max_soc", "final_soc", "shed_above", "peak_kw")],
         *[("inital_soc", "initial_soc"), ("init_soc", "initial_soc"), ("ratingkw", "rating_kw")],
         *[("rating", "rating_kw"), ("Load kW", "load_kw"), ("capacity_kw", "capacity_kwh")],
     ],

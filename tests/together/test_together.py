@@ -9,7 +9,7 @@ SEEDS = [1, 3, 13, 26]
 def test_the_seeds_bring_these_features_together():
     drawn = set().union(*(together.draw(seed).features for seed in SEEDS))
     wanted = {"hosts", "spread", "strict time", "budget", "injected", "policy", "program", "split"}
-    wanted |= {"relay_count", "cut-out", "restored cut"}
+    wanted |= {"relay_count", "cut-out", "restored cut", "reserves"}
     assert wanted | {"store", "takeover", "rejoin", "resume", "restore"} <= drawn
 
 

@@ -78,6 +78,8 @@ def draw(seed: int) -> Draw:
     drawn = (cases.generate_wide(1000 * seed + n, channels=True) for n in count())
     case = next(one for one in drawn if one.islands[0].size <= MOST_CONTROLLERS)
     case = api.resolve(case, rounds=ROUNDS)
+    if Random(f"together/{seed}/holding back").random() < 0.3:
+        case = hardware.add_reserves(case)
     if Random(f"together/{seed}/protection").random() < 0.4:
         case = hardware.add_protection(case)
     found = Draw(scenarios.to_dict(case))
@@ -87,6 +89,8 @@ def draw(seed: int) -> Draw:
     found.features |= {
         name for name in ("dynamics", "equipped_buses", "relay_count") if getattr(island, name)
     }
+    if any(island.holds_back):
+        found.features.add("reserves")
 
     def has(feature: str, chance: float) -> Random | None:
         random = Random(f"together/{seed}/{feature}")

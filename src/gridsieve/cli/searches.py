@@ -42,6 +42,7 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
 )
 @click.option("--splits", is_flag=True, help="Also draw splits, and lies about breakers.")
 @click.option("--protection", is_flag=True, help="Also draw relays, cut-outs and ramps.")
+@click.option("--reserves", is_flag=True, help="Also draw sources that hold back.")
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option
@@ -54,6 +55,7 @@ def fuzz(
     channels: bool,
     splits: bool,
     protection: bool,
+    reserves: bool,
     out: Path | None,
     policy: str | None,
     workers: int | None,
@@ -61,7 +63,7 @@ def fuzz(
     """Look for a broken promise in seeded random scenarios, or in the given files."""
     from gridsieve.tools import fuzz
 
-    draws = wide or hardware or channels or splits or protection
+    draws = wide or hardware or channels or splits or protection or reserves
     if files and (draws or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
     if seeds and seeds > sys.maxsize:
@@ -80,6 +82,7 @@ def fuzz(
             channels=channels,
             splits=splits,
             protection=protection,
+            reserves=reserves,
         )
     return Answer(result, fuzz.describe(result), result.exit_code)
 

@@ -79,12 +79,14 @@ class EnergyMeter:
 
     def _balance(self, found: list[ConverterEnergy], sums: dict[str, list[float]]) -> Balance:
         """Without dynamics, the lines lose just what the converters give beyond the buses' loads.
-        With them, only the stated ohms can tell."""
+        With them, capacitors have a part too, so the lines get no more than their ohms allow."""
         kwh = dict.fromkeys(Balance.__struct_fields__, 0.0)
         kwh["served"], kwh["generated"] = sums["served"][0], sums["generated"][0]
         island = self._setting.case.island
         beyond = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
-        kwh["line_losses"] = sums["lost"][0] if island.dynamics else beyond
+        stated, error = sums["lost"][0], self._setting.case.settings.sensors.line_error
+        allowed = min(max(beyond, stated / (1 + error)), stated / (1 - error))
+        kwh["line_losses"] = allowed if island.dynamics else beyond
         kwh["unaccounted"] = beyond - kwh["line_losses"] + sums["overdue"][0]
         kwh["served"] -= sums["overdue"][0]
         for bus, one, sun in zip(island.converters, found, sums["sun"], strict=True):

@@ -1,9 +1,9 @@
-"""What batteries, MPPT, ramps and relays made of the stated loads and limits."""
+"""What batteries, MPPT, reserves, ramps and relays made of the stated loads and limits."""
 
 import numpy as np
 
 from gridsieve.judge import windows
-from gridsieve.judge.grid import StatedGrid
+from gridsieve.judge.grid import StatedGrid, stirred_kw
 from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import NEAR_LIMIT, PHYSICS, QUIET, Array
 from gridsieve.records.rounding import STEP
@@ -23,7 +23,11 @@ def equipped(stated: Conditions, equipment: dict[str, Array]) -> Conditions:
 
 def columns(grid: StatedGrid, island: Island) -> Array:
     """Those of ``stirred_kw`` that equipment can move."""
-    sources = (bus for bus in island.buses if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s)
+    sources = (
+        bus
+        for bus in island.buses
+        if bus.capacity_kwh or bus.mppt or bus.standby or bus.ramp_kw_per_s
+    )
     limited = [f"{island.name}/{bus.name}" for bus in sources]
     return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
 
@@ -31,7 +35,28 @@ def columns(grid: StatedGrid, island: Island) -> Array:
 def ramping(grid: StatedGrid, now: Conditions, share: Array) -> Array:
     """By round and node: where its ramp is what holds a converter back."""
     ceiling = windows.previous(share, np.nan).clip(0) + grid.ramp_step
-    return np.asarray((np.abs(now.max_share - ceiling) <= 2 * STEP) & ~grid.has_mppt)
+    after_a_dip = (now.max_share > ceiling) & (share >= now.max_share - STEP - grid.trailing_share)
+    return np.asarray(
+        ((np.abs(now.max_share - ceiling) <= 2 * STEP) | after_a_dip) & ~grid.has_mppt
+    )
+
+
+def binding(grid: StatedGrid, island: Island, now: Conditions, share: Array) -> Array:
+    """``stirred_kw``, but a limit that holds a source back moves only by what it does to it.
+
+    Such a limit comes and goes at a distance, which asks nothing of the controllers.
+    """
+    moving = stirred_kw(grid, now)
+    nodes = np.flatnonzero(island.holds_back)
+    for side, (way, limits) in enumerate(((-1, now.min_share), (1, now.max_share))):
+        limit, own = way * limits[:, nodes], way * share[:, nodes]
+        pressed = (limit - windows.previous(own, np.nan)).clip(max=0)
+        freed = (own - windows.previous(limit, np.nan)).clip(0)
+        change = limit - windows.previous(limit, np.nan)
+        moves = np.nan_to_num(np.select([change < 0, change > 0], [pressed, freed]))
+        columns = len(grid.names) + side * len(share.T) + nodes
+        moving[:, columns] = way * moves.cumsum(axis=0) * grid.rating_kw[nodes]
+    return moving
 
 
 def reclosing_sag(

@@ -1,4 +1,4 @@
-"""What sets limits and loads by the plant's own state: batteries, MPPT, ramps and relays.
+"""What sets limits and loads by the plant's own state: batteries, MPPT, reserves and relays.
 
 They act on the schedule before each round, so any simulated model obeys them. No controller knows
 of them: each sees only that its converter is at a limit. journal/batteries.md has the reasons.
@@ -6,57 +6,31 @@ of them: each sees only that its converter is at a limit. journal/batteries.md h
 
 from __future__ import annotations
 
-from math import ceil, fsum, inf, nan, sqrt
+from math import ceil, inf, nan
 from typing import TYPE_CHECKING, Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.plant.battery import Battery
 from gridsieve.plant.circuit import BROWNOUT, tracked
 from gridsieve.plant.model import AT_CEILING, State
+from gridsieve.plant.reserves import Reserves
+from gridsieve.plant.section import LastRound, Section
 from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario import equipment as stated
-from gridsieve.scenario.breakers import joined_buses, node_buses
+from gridsieve.scenario.breakers import joined_buses
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Bus, Island, Scenario
 
 _SOLAR_PART: Final = 0.85  # of what the island can take. The rest is room for its errors and steps.
-_TAPER_SOC: Final = 0.05  # over which a battery that fills up asks for less and less of the sun
-_TAPER_ROUNDS: Final = 20.0  # that this takes at least, at its rating
 _LASTING_ROUNDS: Final = 200  # for which the grid must be able to carry a load that comes back
 
 
 def _given(value: float | None, default: float) -> float:
     return default if value is None else value
-
-
-@final
-class Battery:
-    def __init__(self, at: int, slot: int, bus: Bus, round_hours: float) -> None:
-        self.at: i64 = at  # in ``Island.bus_order``
-        self.slot: i64 = slot  # in ``Island.equipped_buses``
-        self.soc = _given(bus.initial_soc, stated.INITIAL_SOC)
-        self._one_way = sqrt(_given(bus.round_trip_efficiency, stated.ROUND_TRIP_EFFICIENCY))
-        self._per_round = (bus.rating_kw or 0.0) * round_hours / (bus.capacity_kwh or 1.0)
-        self._taper = max(_TAPER_SOC, _TAPER_ROUNDS * self._per_round)
-
-    def most_power(self) -> float:
-        """What would empty it within this round."""
-        return self.soc * self._one_way / self._per_round
-
-    def least_power(self) -> float:
-        return (self.soc - 1.0) / (self._one_way * self._per_round)
-
-    def wanted_share(self) -> float:
-        """Of charge from the sun."""
-        return min((1.0 - self.soc) / self._taper, 1.0)
-
-    def give(self, power: float) -> None:
-        """For a round, per unit of its rating."""
-        drawn = power / self._one_way if power > 0.0 else power * self._one_way
-        self.soc = min(max(self.soc - drawn * self._per_round, 0.0), 1.0)
 
 
 @final
@@ -67,12 +41,14 @@ class Ramp:
         self.at: i64 = at
         self.slot: i64 = slot
         self.of_power = bool(bus.mppt)  # whose limits are a power
-        self._step = stated.ramp_step(bus, round_ms)
+        self.step = stated.ramp_step(bus, round_ms)
         self.ceiling = inf  # for the next round. It starts at rest.
+        self.before = inf  # in the last round
         self.otherwise = inf  # the ceiling that its converter would have without it
 
     def follow(self, share: float, voltage: float) -> None:
-        self.ceiling = max(share * voltage if self.of_power else share, 0.0) + self._step
+        self.before = self.ceiling
+        self.ceiling = max(share * voltage if self.of_power else share, 0.0) + self.step
 
 
 @final
@@ -123,21 +99,6 @@ class Relay:
 
 
 @final
-class _Section:
-    """Buses that closed lines join, by their places in ``Island.bus_order``."""
-
-    def __init__(self, island: Island, buses: list[int]) -> None:
-        converters = island.converters
-        self._buses = vec[i64](buses)
-        self.converters = vec[i64]([bus for bus in buses if bus < len(converters)])
-        self.solar = vec[i64]([bus for bus in self.converters if converters[bus].mppt])
-        self.nodes = vec[i64]([at for at, bus in enumerate(node_buses(island)) if bus in buses])
-
-    def total(self, by_bus: vec[float]) -> float:
-        return fsum([by_bus[bus] for bus in self._buses])
-
-
-@final
 class Equipment:
     """Call `prepare` before the model's step, and `follow` after it."""
 
@@ -159,11 +120,16 @@ class Equipment:
         self._solar = vec[i64]([at for at, _, bus in buses if bus.mppt])
         self._island = island
         self._rewirings: i64 = -1  # the schedule's, when the next was made
-        self._sunny: list[_Section] = []  # the sections with PV
+        self._sections: list[Section] = []
         self._converters = vec[i64]([at for at, _, bus in buses if bus.rating_kw])  # by slot
         self._rating = vec[float](island.base_kw[: len(island.converters)])
         # The share of the sun's surplus that each converter would take, if its limits let it.
         self._wanted = vec[float]([0.0 if bus.mppt else 1.0 for bus in island.converters])
+        self._last = LastRound(island)
+        self._reserves: Reserves | None = None
+        if any(island.holds_back):
+            self._reserves = Reserves(scenario, island, schedule, self._batteries, self._last)
+        self._has_dips = bool(self._ramps) and bool(island.dynamics or island.plant)
         self._slots: i64 = len(buses)
         # Four parts, each by slot: the state of charge after the last round, the two limits within
         # that round, and whether the loads were shed in it. The limits of PV are its power.
@@ -177,8 +143,7 @@ class Equipment:
         if self._rewirings != schedule.rewirings:
             self._rewirings = schedule.rewirings
             pieces = joined_buses(self._island, [count == 0 for count in schedule.openings])
-            sections = [_Section(self._island, buses) for buses in pieces]
-            self._sunny = [section for section in sections if len(section.solar)]
+            self._sections = [Section(self._island, buses) for buses in pieces]
         for relay in self._relays:
             if relay.has_waited():
                 relay.consider(self._can_carry(relay))
@@ -186,6 +151,14 @@ class Equipment:
             schedule.shed(relay.at, relay.is_open)
             row[3 * slots + relay.slot] = 1.0 if relay.is_open else 0.0
         self._limit_sources(1.0)
+        for ramp in self._ramps:
+            self._last.reach[ramp.at] = ramp.ceiling
+        if self._has_dips:
+            for section in self._sections:
+                self._ride_out_dips(section)
+        if self._reserves is not None:
+            for section in self._sections:
+                self._reserves.hold_back(section)
         for ramp in self._ramps:
             ramp.otherwise = schedule.max_share[ramp.at]
             schedule.max_share[ramp.at] = min(ramp.otherwise, ramp.ceiling)
@@ -201,6 +174,8 @@ class Equipment:
     def follow(self, state: State) -> None:
         self._voltage = state.voltage
         converters: i64 = len(self._rating)
+        if self._has_dips or self._reserves is not None:
+            self._last.take(state)
         for battery in self._batteries:
             battery.give(state.voltage[battery.at] * state.share[battery.at])
             self.row[battery.slot] = battery.soc
@@ -216,10 +191,15 @@ class Equipment:
 
     def resume(self, row: list[float], share: list[float], voltage: list[float]) -> None:
         """Carry on from an earlier plant's last ``row``. The relays' timers start again."""
+        self._last.resume(share, voltage)
         for battery in self._batteries:
             battery.soc = row[battery.slot]
         for ramp in self._ramps:
             ramp.follow(share[ramp.at], voltage[ramp.at])
+            ramp.before = ramp.ceiling
+        if self._reserves is not None:
+            for slot, at in enumerate(self._converters):
+                self._reserves.resume(at, row[self._slots + slot], row[2 * self._slots + slot])
         for relay in self._relays:
             relay.is_open = row[3 * self._slots + relay.slot] > 0.0
 
@@ -227,13 +207,34 @@ class Equipment:
         """Each battery may give what would empty it within so many rounds."""
         for ramp in self._ramps:
             self._schedule.narrow(ramp.at, -inf, inf)
+        if self._reserves is not None:
+            self._reserves.release()
         for battery in self._batteries:
             level = max(self._voltage[battery.at], BROWNOUT)
             least, most = battery.least_power(), battery.most_power() / rounds
             self._schedule.narrow(battery.at, least / level, most / level)
             self._wanted[battery.at] = battery.wanted_share()
-        for section in self._sunny:
-            self._track_the_sun(section)
+        for section in self._sections:
+            if len(section.solar):
+                self._track_the_sun(section)
+
+    def _ride_out_dips(self, section: Section) -> None:
+        """After a load drops, capacitors carry some of the rest for a moment. A genset is unloaded
+        only as far as the load has fallen, or it could not take that part up again."""
+        last, most = self._last, self._schedule.max_share
+        fallen = [one for one in self._ramps if one.before > one.ceiling and section.has(one.at)]
+        lost_kw = steps_kw = 0.0
+        for ramp in fallen:
+            lost_kw += self._rating[ramp.at] * max(
+                min(ramp.before, most[ramp.at]) - ramp.ceiling, 0
+            )
+            steps_kw += self._rating[ramp.at] * ramp.step
+        if lost_kw > 0.0:
+            short_kw = section.deficit_kw(self._schedule, last, highest=1.0) + steps_kw
+            part = min(max(short_kw / lost_kw, 0.0), 1.0)
+            for ramp in fallen:
+                ramp.ceiling += part * max(min(ramp.before, most[ramp.at]) - ramp.ceiling, 0.0)
+                last.reach[ramp.at] = ramp.ceiling
 
     def _can_carry(self, closing: Relay) -> bool:
         """Whether the grid has a steady state with this relay closed, in which none would open."""
@@ -246,7 +247,7 @@ class Equipment:
         closed = [relay for relay in self._relays if relay is closing or not relay.is_open]
         return all(voltage[relay.at] >= relay.below for relay in closed)
 
-    def _track_the_sun(self, section: _Section) -> None:
+    def _track_the_sun(self, section: Section) -> None:
         """Fix each PV's power at all that it has, or at the part that its section can take."""
         schedule, rating = self._schedule, self._rating
         # A forced current brings more power in a swell, which would last if the PV did not yield.

@@ -1,4 +1,4 @@
-"""Batteries, PV with MPPT, and relays that shed loads: their keys and their time."""
+"""Batteries, PV with MPPT, standby, and relays that shed loads: their keys and their time."""
 
 from math import inf
 
@@ -13,6 +13,7 @@ RECONNECT_AFTER_MS = 5000.0
 _MOST_HOURS = 200.0  # for which a battery may carry its converter's rating
 NEEDS = {
     "initial_soc": "capacity_kwh",
+    "min_soc": "capacity_kwh",
     "round_trip_efficiency": "capacity_kwh",
     "shed_after_ms": "shed_below",
     "reconnect_after_ms": "shed_below",
@@ -26,6 +27,8 @@ def check_keys(bus: Source, place: Place) -> None:
             raise (place / needed).error(f"missing; {key} has no meaning without it")
     if bus.mppt and bus.capacity_kwh:
         raise (place / "mppt").error("a bus has one converter; give the battery a bus of its own")
+    if bus.mppt and bus.standby:
+        raise (place / "standby").error("PV with mppt gives all that it has, so it cannot stand by")
     if isinstance(bus, Bus) and bus.rating_kw is None:
         for key in (key for key in Source.__struct_fields__ if getattr(bus, key) is not None):
             raise (place / "rating_kw").error(f"missing; only a converter has a {key}")
@@ -64,7 +67,8 @@ def check(scenario: Scenario, place: Place) -> None:
             here = Place(place.file, f"bus {bus.name!r} of island {island.name!r}")
             if scenario.rig:
                 raise here.error(
-                    "capacity_kwh, mppt, ramp_kw_per_s and shed_below need a simulated plant"
+                    "capacity_kwh, mppt, standby, ramp_kw_per_s and shed_below need a simulated"
+                    " plant"
                 )
             if bus.capacity_kwh and bus.rating_kw:
                 _check_capacity(bus.capacity_kwh, bus.rating_kw, here / "capacity_kwh")
@@ -72,6 +76,9 @@ def check(scenario: Scenario, place: Place) -> None:
             cause = "all converters have mppt, so none would hold the voltage"
             raise Place(place.file, f"island {island.name!r}").error(cause)
         stores = any(bus.capacity_kwh for bus in island.buses)
+        if island.share_by_charge and not stores:
+            here = Place(place.file, f"island {island.name!r}") / "share_by_charge"
+            raise here.error("it has no battery; give those converters a capacity_kwh")
         if stores and len(paces := _paces(scenario, island)) > 1:
             raise (place / "profile" / "compress").error(
                 f"the batteries of island {island.name!r} charge in its profiles' time, so these"

@@ -131,8 +131,9 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             del island["policy"], island["options"]
         if island["plant"] is None:
             del island["plant"], island["plant_options"]
-        if not island["own_loads"]:
-            del island["own_loads"]
+        for key in ("own_loads", "share_by_charge"):
+            if not island[key]:
+                del island[key]
     for table, keys in _SELDOM_GIVEN.items():
         data[table] = {key: one for key, one in data[table].items() if one or key not in keys}
     data["event"] = [without_defaults(event, Event) for event in data["event"]]

@@ -31,6 +31,7 @@ class Recipe(Struct, kw_only=True, forbid_unknown_fields=True):
     droop: Droop = 0.05
     dynamics: bool = False
     trip_isolated_after_ms: Size | None = None
+    share_by_charge: bool = False
     policy: str | None = None
     options: dict[str, Any] = {}
     plant: str | None = None
@@ -76,6 +77,7 @@ def island(recipe: Recipe, name: str, seed: int) -> Island:
         volts=recipe.volts,
         droop=recipe.droop,
         trip_isolated_after_ms=recipe.trip_isolated_after_ms,
+        share_by_charge=recipe.share_by_charge,
         dynamics=recipe.dynamics,
         policy=recipe.policy,
         options=recipe.options,

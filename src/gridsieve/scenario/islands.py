@@ -24,6 +24,7 @@ _SHARED_KEYS = (
     "droop",
     "dynamics",
     "trip_isolated_after_ms",
+    "share_by_charge",
     *_PLUG_IN_KEYS,
 )
 
@@ -135,6 +136,7 @@ def _read(
         volts=recipe.volts,
         droop=recipe.droop,
         trip_isolated_after_ms=recipe.trip_isolated_after_ms,
+        share_by_charge=recipe.share_by_charge,
         dynamics=recipe.dynamics,
         policy=recipe.policy,
         options=recipe.options,

@@ -103,8 +103,10 @@ class Source(OwnConverter, kw_only=True):
 
     capacity_kwh: Positive | None = None  # of a battery: all that may be used
     initial_soc: Chance | None = None  # its state of charge; left out, half
+    min_soc: Chance | None = None  # it keeps so much for when no other source will do
     round_trip_efficiency: Annotated[float, Meta(ge=0.1, le=1)] | None = None  # left out, 0.9
     mppt: bool | None = None  # it gives all of `max_kw` that the island can take
+    standby: bool | None = None  # it gives only what the others cannot
     ramp_kw_per_s: Positive | None = None  # the fastest that its output can rise
     trip_above: Annotated[float, Meta(gt=0, lt=1.5)] | None = None  # a share that trips it
     trip_after_ms: Size | None = None  # left out, 100
@@ -149,6 +151,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     droop: Droop = 0.05
     dynamics: bool = False  # whether its plant has capacitors, inductors and converter loops
     trip_isolated_after_ms: Size | None = None  # left out, an isolated converter stays connected
+    share_by_charge: bool = False  # its batteries empty and fill together
     buses: list[Bus]
     lines: list[Line] = []
     meters: list[Meter] = []
@@ -175,11 +178,19 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def equipped_buses(self) -> list[Bus]:
-        """Those with a battery, MPPT, a ramp or a relay that sheds loads, in ``bus_order``."""
+        """Those whose limits or loads the plant itself moves, in ``bus_order``."""
         return [
             bus
             for bus in self.bus_order
-            if bus.capacity_kwh or bus.mppt or bus.ramp_kw_per_s or bus.shed_below
+            if bus.capacity_kwh or bus.mppt or bus.standby or bus.ramp_kw_per_s or bus.shed_below
+        ]
+
+    @property
+    def holds_back(self) -> list[bool]:
+        """By converter: whether it has a stated reason to give or take less than it could."""
+        return [
+            bool(bus.standby or (bus.capacity_kwh and (bus.min_soc or self.share_by_charge)))
+            for bus in self.converters
         ]
 
     @property

@@ -106,7 +106,7 @@ class Place:
 
 
 def _is_slip(given: str, key: str) -> bool:
-    """Whether it is that key, misspelt or cut short. `min_soc` is no way to write `initial_soc`."""
+    """Whether it is that key, misspelt or cut short. `max_soc` is no way to write `initial_soc`."""
 
     def is_like(one: str, other: str, least: float) -> bool:
         return difflib.SequenceMatcher(None, one, other).ratio() >= least

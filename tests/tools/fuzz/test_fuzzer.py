@@ -19,7 +19,7 @@ from gridsieve.scenario.waveform import SHAPES
 from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz import bounds, campaign
 from gridsieve.tools.fuzz.cases import generate_wide
-from gridsieve.tools.fuzz.hardware import add_hardware, add_protection
+from gridsieve.tools.fuzz.hardware import add_hardware, add_protection, add_reserves
 from gridsieve.tools.fuzz.shrink import shrink
 from gridsieve.tools.fuzz.splits import add_splits, closed_lines
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, keep
@@ -52,7 +52,7 @@ def test_the_hardware_draw_covers_each_key_of_a_bus_and_leaves_the_rest_of_a_see
         keep(case := add_hardware(fuzz.generate(seed)), tmp_path / f"{seed}.toml", [])
         assert case == scenario.load(tmp_path / f"{seed}.toml")
         assert (case.events, case.islands[0].links) == (plain.events, plain.islands[0].links)
-        keep(case := add_protection(case), tmp_path / f"guarded-{seed}.toml", [])
+        keep(case := add_protection(add_reserves(case)), tmp_path / f"guarded-{seed}.toml", [])
         assert case == scenario.load(tmp_path / f"guarded-{seed}.toml")
         drawn.update(*scenario.to_dict(case)["island"][0]["buses"])
     assert drawn == set(Bus.__struct_fields__)

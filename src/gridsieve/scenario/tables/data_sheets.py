@@ -10,8 +10,9 @@ _MILLISECONDS = Unit("ms", "time", 0.001), ("s", "us", "μs")
 _HERTZ = Unit("hz", "frequency"), ("khz",)
 _FRACTIONS = (
     *("droop", "droop_error", "voltage_noise", "current_noise", "voltage_error", "current_error"),
-    *("initial_soc", "round_trip_efficiency", "shed_below", "trip_above"),
+    *("initial_soc", "min_soc", "round_trip_efficiency", "shed_below", "trip_above"),
 )
+FLAGS = ("mppt", "standby")
 _TIMES = ("lag_ms", "droop_filter_ms", "shed_after_ms", "reconnect_after_ms", "trip_after_ms")
 
 # By key: its unit, and others that its heading may have in place of that.

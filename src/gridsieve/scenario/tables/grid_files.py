@@ -234,7 +234,7 @@ def _bus(sheet: Sheet, volts: float, row: int) -> dict[str, Any]:
     may_have_converter = any(ratings) or not ratings  # another table may rate it
     for key in sheet.columns:
         what, _, unit = key.partition("_")
-        value = sheet.number(row, key) if what in POWERS else None
+        value = sheet.number(row, key) if key in POWERS else None
         # Spreadsheets often hold 0 where they mean that there is no such thing.
         if value is None or not (value or (what in ("min", "max") and may_have_converter)):
             continue
@@ -261,7 +261,7 @@ def _bus(sheet: Sheet, volts: float, row: int) -> dict[str, Any]:
 def _data_sheet(sheet: Sheet, row: int, may_have_converter: bool) -> dict[str, Any]:
     """A 0 means that there is no such thing, unless that is a value which a converter can have."""
     found: dict[str, Any] = {key: sheet.number(row, key) for key in data_sheets.OF_BUSES}
-    found["mppt"] = "mppt" in sheet.columns and sheet.text(row, "mppt") and sheet.is_on(row, "mppt")
+    found |= {key: sheet.flag(row, key) for key in data_sheets.FLAGS}
     if not may_have_converter:  # a column may be filled down past the converters
         found = {key: found[key] for key in found if key not in sheets.KEYS}
     for key, needed in equipment.NEEDS.items():
@@ -281,7 +281,7 @@ def _add(bus: dict[str, Any], part: dict[str, Any], place: Place) -> None:
     for key, value in part.items():
         if key == "load_ohm" and key in bus and bus[key] + value:
             bus[key] *= value / (bus[key] + value)
-        elif key == "mppt" or (key in data_sheets.UNITS and key not in data_sheets.SIZES):
+        elif key in (*data_sheets.FLAGS, *data_sheets.UNITS) and key not in data_sheets.SIZES:
             if bus.setdefault(key, value) != value:
                 raise place.error(f"the rows of {bus['name']!r} differ in {key}; {cause}")
         else:

@@ -26,7 +26,9 @@ from gridsieve.scenario.tables.units import KW_IN
 
 T = TypeVar("T")
 
-POWERS = ("rating", "load", "generation", "min", "max")
+_POWERS = ("rating", "load", "generation", "min", "max")
+# The keys of buses that give one of those.
+POWERS = (*(f"{what}_{unit}" for what in _POWERS for unit in KW_IN), "load_ohm", "load_a")
 _ENDS = {
     "from": ("from_bus", "source", "bus0", "f_bus"),
     "to": ("to_bus", "target", "bus1", "t_bus"),
@@ -36,14 +38,13 @@ _LAST_RESORT = {"from": "a", "to": "b"}  # B is also a line's susceptance
 _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
     "buses": {
         "name": ("bus", "bus_name"),
-        **{f"{what}_{unit}": () for what in POWERS for unit in KW_IN},
+        **dict.fromkeys(POWERS, ()),
         "load_ohm": ("load_ohms",),
-        "load_a": (),
         "scaling": (),
         "const_z_percent": ("const_z_p_percent",),
         "const_i_percent": ("const_i_p_percent",),
         **data_sheets.headings(data_sheets.OF_BUSES),
-        "mppt": (),
+        **dict.fromkeys(data_sheets.FLAGS, ()),
         "vn_kv": ("v_nom", "base_kv"),
         **service.KEYS,
     },
@@ -65,8 +66,8 @@ _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
 _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
 RATINGS = ("rating_kw", "rating_w", "rating_mw")
 _ALTERNATIVES = _RESISTANCES, ("length_km", "length_m")  # keys that give the same quantity
-_WORDS = ("name", "from", "to", *service.KEYS, "bus", "element", "et", "closed", "mppt")
-_EQUIPMENT = (*data_sheets.OF_BUSES, "mppt")
+_WORDS = ("name", "from", "to", *service.KEYS, "bus", "element", "et", "closed", *data_sheets.FLAGS)
+_EQUIPMENT = (*data_sheets.OF_BUSES, *data_sheets.FLAGS)
 _ANY_UNIT = ("weight", "parallel", "vn_kv")  # every other key ends in its unit, but `scaling`
 _HOW_MANY = "count|quantity|qty"
 # Headings that may count equal things in a row, or its conductors or customers; and the key if so.
@@ -147,7 +148,7 @@ class Sheet:
             for key, heading in self._named.items()
             if not (key.startswith(("min_", "max_")) and plain(heading) in _STORAGE_LIMITS.values())
         }
-        given = {key.partition("_")[0] for key in self._candidates(headings)}
+        given = {key.partition("_")[0] for key in self._candidates(headings) if key != "min_soc"}
         free = {plain(one): one for one in headings if not find(one, self.source.ignore)}
         for key, heading in (_STORAGE_LIMITS | _STORAGE_CHARGE).items():
             if heading in free and key.partition("_")[0] not in given:
@@ -277,7 +278,7 @@ class Sheet:
     def _refuse_powers(self, columns: list[int]) -> None:
         """A power may be a load, a source or a limit. Whoever names one has chosen among them."""
         table = self.table
-        if any(key.partition("_")[0] in POWERS for key in self._named):
+        if any(key in POWERS for key in self._named):
             return
         for at in columns:
             heading = table.headings[at]
@@ -292,7 +293,7 @@ class Sheet:
 
     def refuse_if_it_adds_nothing(self) -> None:
         """Of a further table of buses. Its point must lie in a column that is not read."""
-        added = (key.partition("_")[0] in POWERS or key in _EQUIPMENT for key in self.columns)
+        added = (key in POWERS or key in _EQUIPMENT for key in self.columns)
         unread = [shown(heading) for at in self._rest() if (heading := self.table.headings[at])]
         if unread and not any(added):
             raise self.table.place.error(
@@ -380,6 +381,16 @@ class Sheet:
                 "say what is in service, list it under ignore, beside the file's name"
             )
         return on
+
+    def flag(self, row: int, key: str) -> bool:
+        """A blank cell, like a missing column, says no."""
+        word = self.text(row, key) if key in self.columns else ""
+        if word and (said := service.is_on(key, word)) is None:
+            raise self.table.at(row, self.columns[key]).error(
+                f"expected 1 or 0, true or false, got {shown(word)}; if this column does not "
+                f"say which converters have {key}, list it under ignore, beside the file's name"
+            )
+        return bool(word and said)
 
     def _standing(self, row: int) -> service.Standing:
         states = [

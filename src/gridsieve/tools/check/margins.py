@@ -42,13 +42,16 @@ def _voltage_margin(state: SteadyState, limits: Limits) -> float:
     return min(high - max(levels), min(levels) - low)
 
 
-def _operation(stated: SteadyState, hot: SteadyState, limits: Limits) -> Operation | None:
+def _operation(
+    stated: SteadyState, hot: SteadyState, limits: Limits, standby: list[int]
+) -> Operation | None:
     share = stated.find()
     if share is None:
         return None
     circuit = stated.circuit
     levels = list(circuit.voltage)
     converters = levels[: len(circuit.rating)]
+    given_kw = [max(circuit.share[at], 0.0) * circuit.rating[at] * levels[at] for at in standby]
 
     def level(voltage: float) -> Level:
         return Level(
@@ -64,6 +67,7 @@ def _operation(stated: SteadyState, hot: SteadyState, limits: Limits) -> Operati
         share_margin=limits.share - abs(share),
         voltage_margin=_voltage_margin(stated, limits),
         hot_voltage_margin=None if hot.find() is None else _voltage_margin(hot, limits),
+        standby_kw=sum(given_kw) if standby else None,
     )
 
 
@@ -75,9 +79,10 @@ def _every_stage(part: Scenario) -> Iterator[tuple[Stage, SteadyState]]:
     hot = SteadyState(island, [ohm * (1.0 + part.sensors.line_error) for ohm in ohms], schedule)
     endless = [replace(bus, capacity_kwh=None, shed_below=None) for bus in island.buses]
     solar = Equipment(part, replace(island, buses=endless), schedule)
+    standby = [at for at, bus in enumerate(island.converters) if bus.standby]
     for round in takewhile(lambda round: round < part.rounds, iter(schedule.next_change, None)):
         solar.prepare(round)
-        steady = _operation(stated, hot, part.limits)
+        steady = _operation(stated, hot, part.limits, standby)
         limited = steady is None and unlimited.find() is not None
         load = stated.circuit.nominal_load()
         yield Stage(round=round, load=load, steady=steady, limited=limited), stated

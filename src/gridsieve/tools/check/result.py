@@ -51,6 +51,7 @@ class Operation(Struct, kw_only=True):
     share_margin: float  # to `[limits]`; negative is outside
     voltage_margin: float  # of all buses
     hot_voltage_margin: float | None  # with every line at the top of `line_error`
+    standby_kw: float | None = None  # what its standby sources give, if it has any
 
 
 class Stage(Struct, kw_only=True):

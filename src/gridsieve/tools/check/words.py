@@ -317,6 +317,8 @@ def _stages(island: IslandAnalysis) -> Iterator[str]:
                 f"{steady.highest.voltage:.4f}, lowest bus {steady.lowest_bus.bus} at "
                 f"{steady.lowest_bus.voltage:.4f}"
             )
+            if steady.standby_kw is not None:
+                text += f", standby sources give {steady.standby_kw:,.1f} kW"
         else:
             text += "no steady state with equal shares"
         yield text + "."

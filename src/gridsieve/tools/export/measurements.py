@@ -51,13 +51,13 @@ def batches(case: Case, _: IslandArchive) -> Iterator[pa.RecordBatch]:
     ]
     near, far = np.array([*((node, -1) for node in range(size)), *taps]).T
     plants = [] if island.plant or case.settings.rig else [_Replay(case, None)]
-    batteries = [at for at, bus in enumerate(island.converters) if bus.capacity_kwh]
+    stores = [at for at, bus in enumerate(island.converters) if bus.capacity_kwh or bus.standby]
     panels = [at for at, bus in enumerate(island.converters) if bus.mppt]
     # Rounded setpoints can shift the round in which a battery runs out, or a relay closes.
-    if plants and (batteries or any(bus.shed_below for bus in island.buses)):
-        plants.append(_Replay(case, batteries))
+    if plants and (stores or any(bus.shed_below for bus in island.buses)):
+        plants.append(_Replay(case, stores))
     if plants and panels:
-        plants.append(_Replay(case, [*batteries, *panels]))
+        plants.append(_Replay(case, [*stores, *panels]))
     for chunk in read(Setting(case)):
         new, rounds = chunk.new, chunk.rounds[chunk.new]
         blank = np.full((len(rounds), len(taps)), np.nan)
@@ -99,7 +99,8 @@ class _Replay:
                 bus.shed_below = None
                 self._relays[at] = island.points.index(f"{island.name}/{bus.name}")
         for at in self._plain:
-            island.converters[at].mppt = island.converters[at].capacity_kwh = None
+            bus = island.converters[at]
+            bus.mppt = bus.capacity_kwh = bus.standby = None
         self._model = (DynamicModel if island.dynamics else StaticModel)(case.settings, island)
         self._plant = Plant(case.settings, island, self._model)
         self._in_step = True  # its sensors have drawn their noise as often as the run's

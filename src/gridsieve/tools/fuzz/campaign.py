@@ -17,7 +17,7 @@ from gridsieve.scenario.model import Control, Scenario
 from gridsieve.system import folders
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
-from gridsieve.tools.fuzz.hardware import add_hardware, add_protection
+from gridsieve.tools.fuzz.hardware import add_hardware, add_protection, add_reserves
 from gridsieve.tools.fuzz.shrink import shrink
 from gridsieve.tools.fuzz.splits import add_splits
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, exit_code, keep
@@ -35,6 +35,7 @@ class _Draw(Struct, frozen=True):
     channels: bool
     splits: bool
     protection: bool
+    reserves: bool
 
 
 class FailedCase(Struct, kw_only=True):
@@ -79,6 +80,7 @@ def run(
     channels: bool = False,
     splits: bool = False,
     protection: bool = False,
+    reserves: bool = False,
 ) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
@@ -88,7 +90,7 @@ def run(
         probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
         load_plug_ins(probe)
         policy = probe.control.policy
-    draw = _Draw(policy, wide, hardware, channels, splits, protection)
+    draw = _Draw(policy, wide, hardware, channels, splits, protection, reserves)
     command = _command(sources, draw) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
         outcome, failed = _try_all(sources, draw, workers, progress)
@@ -144,6 +146,7 @@ def _scenario(draw: _Draw, source: Source) -> Scenario:
         drawn = (generate_wide if draw.wide else generate)(source, policy, draw.channels)
         drawn = add_splits(drawn) if draw.splits else drawn
         drawn = add_hardware(drawn) if draw.hardware else drawn
+        drawn = add_reserves(drawn) if draw.reserves else drawn
         return add_protection(drawn) if draw.protection else drawn
     scenario = scenarios.load(source, policy=draw.policy)
     precheck(scenario, str(source), plug_ins=True)

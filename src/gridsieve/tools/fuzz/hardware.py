@@ -83,6 +83,32 @@ def _relays(scenario: Scenario, island: Island, random: Random) -> None:
         bus.reconnect_after_ms = scenario.round_ms * random.choice((50, 500, 5000))
 
 
+def add_reserves(scenario: Scenario) -> Scenario:
+    """Sources that hold back, and often an outage of some or all of the others."""
+    random, (island,) = Random(f"fuzz/{scenario.seed}/reserves"), scenario.islands
+    hours = scenario.rounds * round_hours(scenario, island)
+    plain = [bus for bus in island.converters if not bus.mppt]
+    count = max(round(len(plain) * random.choice((0.1, 0.3, 0.5, 0.8))), 1)
+    kinds = random.choice((["link"], ["backup"], ["reserve"], ["link", "backup", "reserve", ""]))
+    for bus in random.sample(plain, count):
+        kind = random.choice(kinds)
+        bus.standby = kind in ("link", "backup") or None
+        if kind != "link":
+            bus.capacity_kwh = rounded(random.uniform(0.5, 3.0) * hours * (bus.rating_kw or 0.0))
+            bus.initial_soc = random.choice((0.3, 0.5, 0.9, 1.0))
+        if kind == "reserve" or (kind == "backup" and random.random() < 0.3):
+            bus.min_soc = random.choice((0.2, 0.4, 0.8))
+    stores = any(bus.capacity_kwh for bus in island.converters)
+    island.share_by_charge = stores and random.random() < 0.5
+    others = [f"{island.name}/{bus.name}" for bus in plain if not (bus.standby or bus.min_soc)]
+    if others and random.random() < 0.6:
+        at = random.randrange(scenario.rounds)
+        until = min(at + random.choice((5, 50, 300)), scenario.rounds)
+        away = random.sample(others, random.randint(1, min(len(others), count)))
+        scenario.events.append(Event(at=at, until=until, do="trip", nodes=away))
+    return scenario
+
+
 def add_protection(scenario: Scenario) -> Scenario:
     """Relays, cut-outs and ramps. Some relays are too tight for an ordinary day."""
     random, (island,) = Random(f"fuzz/{scenario.seed}/protection"), scenario.islands
