@@ -14,7 +14,7 @@ MANIFEST = "manifest.sha256"
 DRAFT = ".gathering"
 TABLES = (
     # Folders of files, by island:
-    *("rounds", "plant", "buses", "peaks", "own_loads", "protection", "equipment"),
+    *("rounds", "plant", "buses", "peaks", "own_loads", "breakers", "protection", "equipment"),
     *("claims", "arrivals", "scores"),
     # Single files:
     *("verdicts", "events", "lies", "links", "faults", "left_out"),
@@ -31,6 +31,7 @@ TABLED = "tabled"
 PART = "part.json"  # of an older release
 RESUME = "resume.json"
 SECRET = "secret"  # of a run that may be resumed, until it ends
+KEY_SEED = "keys.seed"  # until the logs have it, at the run's end
 INJECTED = "injected.hex"  # of an older release
 SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
 OWN_TABLES = "tables"  # that a host makes for the run folder, until that has them
@@ -41,6 +42,7 @@ _KEPT = (
     LOGS,
     PART,
     SECRET,
+    KEY_SEED,
     OPENED,
     OUTPUTS,
     TABLED,

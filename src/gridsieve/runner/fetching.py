@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
-from gridsieve.engine.cluster import collecting
+from gridsieve.engine.cluster import collecting, terms
 from gridsieve.engine.cluster import parts as hosts_parts
 from gridsieve.engine.cluster.collecting import Found, Note
 from gridsieve.engine.cluster.hosts import Hosts
@@ -17,7 +17,7 @@ from gridsieve.records import log
 from gridsieve.records.info import saved_info
 from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER
-from gridsieve.runfolder import manifest, names
+from gridsieve.runfolder import key_seed, manifest, names
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
@@ -41,6 +41,8 @@ def from_afar(
             folders.make(out)
             with holding():
                 _take(found, out, verdicts, note)
+                if found.ledger.verdict is None:
+                    _derive_key_seed(found, out, hosts)
     return [part] if part else []
 
 
@@ -90,6 +92,14 @@ def _take(found: Found, out: Path, verdicts: Verdicts, note: Note) -> None:
                 verdicts.conclusion, verdicts.sealed = concluded, True
                 return
     found.copy_to(out, None, [], note)
+
+
+def _derive_key_seed(found: Found, out: Path, hosts: Hosts) -> None:
+    """A store can be read without the run's secret. The replay then has other keys."""
+    with suppress(InputError):
+        start, secret = found.ledger.start, hosts.secret()
+        if start.terms.get(terms.SECRET) == terms.check_value(secret, start.author):
+            key_seed.keep(out, terms.key(secret, start.author, key_seed.PURPOSE))
 
 
 def _is_complete(out: Path) -> bool:

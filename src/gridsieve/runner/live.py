@@ -125,10 +125,7 @@ def _secret(folder: Path, hosts: Hosts, resume: bool, is_new: bool) -> bytes:
         )
     if resume:
         folders.make(path.parent)
-        path.unlink(missing_ok=True)
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(secret)
-        folders.sync_all(path.parent, [".", path.name])
+        folders.replace(path, secret, mode=0o600)
     return secret
 
 

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from random import SystemRandom
@@ -19,6 +20,7 @@ from gridsieve.errors import InputError
 
 DRAFT = ".draft-"
 _SYNCS = 32
+_ANYBODY = 0o666  # a new file's mode, before the umask
 _GLANCE_S = 0.05  # longer than ``is_running`` holds the lock
 _TRIES = 2
 _LOCKED = "scenario.toml"
@@ -70,9 +72,9 @@ def make(folder: Path, *, sync: bool = True) -> list[Path]:
     return created
 
 
-def replace(path: Path, content: bytes, *, sync: bool = True) -> None:
+def replace(path: Path, content: bytes, *, sync: bool = True, mode: int = _ANYBODY) -> None:
     """Give the file this content, whole or not at all."""
-    with _draft(path, content, sync) as draft:
+    with _draft(path, content, sync, mode) as draft:
         draft.replace(path)
     if sync:
         sync_path(path.parent)
@@ -229,11 +231,11 @@ def _opened(path: Path, flags: int = 0) -> Iterator[int]:
 
 
 @contextmanager
-def _draft(path: Path, content: bytes, sync: bool) -> Iterator[Path]:
+def _draft(path: Path, content: bytes, sync: bool, mode: int = _ANYBODY) -> Iterator[Path]:
     draft = path.with_name(DRAFT + os.urandom(6).hex())
     with ExitStack() as exits:
         exits.callback(draft.unlink, missing_ok=True)
-        with naming(path), draft.open("xb") as file:
+        with naming(path), open(draft, "xb", opener=partial(os.open, mode=mode)) as file:
             file.write(content)
             file.flush()
             if sync:

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from live_rigs import Command, hijack, scenario, wait_for
+from live_rigs import SECRET, Command, hijack, scenario, wait_for
 
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
@@ -302,15 +302,25 @@ def test_a_round_that_a_kill_cut_short_commits_nothing_in_the_replay_either(star
     assert replayed(run.out).first_difference is None
 
 
-def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, shell):
-    write(scenario(50_000, hijack(20, "isle-0/2")))
-    run = start("out")
+def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, shell, monkeypatch):
+    """From its own folder, and from its store by whoever knows the secret."""
+    write(scenario(50_000, {"at": 20, "do": "hijack", "nodes": ["isle-0/2"], "attack": "garbage"}))
+    run = start("out", "--store", place := shell.folder / "store")
     run.says("isolated")
     run.wait(30)
     run.kill()
+    seed = run.out / "records/keys.seed"
+    assert seed.stat().st_mode & 0o777 == 0o600
+    readable = (one for top in (run.out, place) for one in top.rglob("*") if one.is_file())
+    assert [one for one in readable if seed.read_bytes() in one.read_bytes()] == [seed]
+    for folder, secret in (("insider", SECRET), ("outsider", SECRET[::-1])):
+        monkeypatch.setenv("GRIDSIEVE_SECRET", secret)
+        shell("gather", folder, "--store", place, "--no-report", expect=3)
+    assert api.replay(shell.folder / "outsider").verdict.replay.changed == ["other keys"]
     shell("gather", run.out, "--no-report", expect=3)
-    again = api.replay(run.out).verdict
-    assert again.replay.identical and again.replay.changed == ["other keys"]
+    for folder in (shell.folder / "insider", run.out):
+        again = api.replay(folder).verdict
+        assert again.replay.identical and again.replay.changed == []
     assert again.rounds_run == run.summary["rounds_run"] and again.status == "inconclusive"
 
 

@@ -34,6 +34,7 @@ from gridsieve.records.info import HostRecord, RunInfo
 from gridsieve.records.observations import Broken, LateStart, Note, Observation
 from gridsieve.records.orders import End
 from gridsieve.records.segment import Start
+from gridsieve.runfolder import key_seed
 
 State = Literal["running", "stopped", "ended"]
 
@@ -79,7 +80,9 @@ class Cell(Thread):
         first = self._rounds = restored.first
         self._start = self._start_record(first)
         self._recorder = Recorder(part, restored.states, first, self._start)
-        self._recorder.key_seed = part.key("keys")  # even an epoch without a round may be the last
+        # Even an epoch without a round may be the last.
+        self._recorder.key_seed = part.key(key_seed.PURPOSE)
+        key_seed.keep(part.folder, self._recorder.key_seed)
         self._recorder.add(*restored.found)
         dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)

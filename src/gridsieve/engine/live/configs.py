@@ -31,6 +31,7 @@ from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
 from gridsieve.records.observations import Turn
 from gridsieve.records.segment import PLANT
+from gridsieve.runfolder import key_seed
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system import cgroups
 
@@ -55,7 +56,7 @@ class Configs:
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
-        self.key_seed, warm_up = part.key("keys"), part.key("warm-up keys")
+        self.key_seed, warm_up = part.key(key_seed.PURPOSE), part.key("warm-up keys")
         events = scenarios.event_numbers(part.scenario)
         self._kits = {
             number: outfit.kits(self._islands[number], self.key_seed, events[number])

@@ -30,6 +30,7 @@ from gridsieve.records import orders, store
 from gridsieve.records.info import PublicKeys, RunInfo, as_json
 from gridsieve.records.observations import Observation
 from gridsieve.records.orders import End, Stop
+from gridsieve.runfolder import key_seed
 from gridsieve.scenario import model
 from gridsieve.scenario.model import Scenario
 
@@ -158,7 +159,8 @@ class Desk:
         for number, island in enumerate(scenario.islands):
             if node in island.nodes:
                 keys = PublicKeys()
-                outfit.add_public_keys(keys, island, keying.keys(seat.key("keys"), island)[0])
+                seed = seat.key(key_seed.PURPOSE)
+                outfit.add_public_keys(keys, island, keying.keys(seed, island)[0])
                 files["keys.json"] = as_json(keys)
                 for place, image in self._logs.stores(number).items():
                     files[f"state/{island.nodes[place]}/{store.FILE_NAME}"] = image
