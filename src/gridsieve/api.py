@@ -41,6 +41,7 @@ Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or
 _NODE_COLUMNS = {
     "links": "a",
     "protection": "part",
+    "breakers": "line",
     **dict.fromkeys(("buses", "peaks", "own_loads", "equipment"), "bus"),
     **dict.fromkeys(("verdicts", "scores", "left_out"), "observer"),
 }

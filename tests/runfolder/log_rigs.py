@@ -80,6 +80,7 @@ def plant_rows(island, rounds, mark=0.0):
         bus_voltage=array("d", [0.9 + mark]),
         peaks=b"",
         own_loads=b"",
+        open_lines=b"",
         protection=b"",
         equipment=b"",
     )

@@ -28,8 +28,8 @@ from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
 
-PROTOCOL: Final = 1
-SCREENING_PROTOCOL: Final = 2
+# By whether it screens, and whether it reads contacts.
+_PROTOCOLS: Final = {(False, False): 1, (True, False): 2, (False, True): 3, (True, True): 4}
 _MARKS: Final = range(4)
 _LONGEST_ANSWER_BYTES: Final = 256
 _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
@@ -236,6 +236,7 @@ class ProgramProcess:
         self._has_law = has_law
         self._round = -1
         self.screens = pipes.program.screens
+        self._contacts = len(site.grid.contacts[site.index])
         stdin, stdout, leash = pipes.far_ends
         keeper = subprocess.Popen(_KEEPER, stdin=leash, stdout=pipes.input, process_group=0)
         group = [keeper]
@@ -255,11 +256,11 @@ class ProgramProcess:
             raise self._failure(cause) from None
         group.append(self._process)
         pipes.note_start(self._process.pid)
-        self.exchange(-1, _greeting(site, self.screens))
+        self._exchange(-1, _greeting(site, pipes.program))
 
     def __call__(self, own: Own, message: Message) -> float:
         """Tell it of a round, and return the setpoint that it asks for."""
-        round, lines = own.round, own.sample.lines
+        lines = own.sample.lines
         numbers: list[object] = [
             *state(message),
             message.est_voltage,
@@ -273,7 +274,7 @@ class ProgramProcess:
             quoted, message.quoted_ages, message.quoted_voltages, message.quoted_shares, strict=True
         ):
             numbers += quote
-        return self.exchange(round, numbers).values[0]
+        return self.ask(own, numbers).values[0]
 
     def _errors(self, own: Own, message: Message) -> tuple[float, float]:
         """The share's error and the lift. Only the law has a board by which to hold them back."""
@@ -284,8 +285,14 @@ class ProgramProcess:
         shares = [message.est_share, *message.quoted_shares]  # `cooperative` sends its own share
         return sum(shares) / len(shares) - message.share, 1.0
 
-    def exchange(self, round: int, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
+    def ask(self, own: Own, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
         """Send a round's line, in which it is to mark so many neighbors."""
+        if self.pipes.program.contacts:
+            are_open = (own.sample.opened >> place & 1 for place in range(self._contacts))
+            numbers = [*numbers, self._contacts, *are_open]
+        return self._exchange(own.round, numbers, neighbors)
+
+    def _exchange(self, round: int, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
         self._round = round
         try:
             self.pipes.send(_encode(numbers)[1:-1].replace(b",", b" "))
@@ -333,10 +340,10 @@ def state(message: Message) -> list[object]:
     ]
 
 
-def _greeting(site: Site, screens: bool) -> list[object]:
+def _greeting(site: Site, program: Program) -> list[object]:
     grid = site.grid
-    return [
-        SCREENING_PROTOCOL if screens else PROTOCOL,
+    numbers: list[object] = [
+        _PROTOCOLS[program.screens, program.contacts],
         site.index,
         site.round_ms,
         site.volts,
@@ -347,6 +354,10 @@ def _greeting(site: Site, screens: bool) -> list[object]:
         grid.high_voltage,
         grid.share_limit,
     ]
+    if program.contacts:
+        watched = grid.contacts[site.index]
+        numbers += [len(watched), *(bus for breaker in watched for bus in grid.breakers[breaker])]
+    return numbers
 
 
 def _end(group: "list[subprocess.Popen[bytes]]", pipes: Pipes) -> None:

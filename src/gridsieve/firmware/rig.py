@@ -53,6 +53,7 @@ class RigModel(Model):
             for signal in rigs.lines_at(island, bus)
         ]
         self._setpoints = [self._codecs[Signal(bus.name, "setpoint")] for bus in island.converters]
+        self._contacts = rigs.contacts(rig, island)
         self._limits = scenario.setpoint_limits
         self._stated = Schedule(scenario, island)
         self._stated.advance(0)
@@ -134,6 +135,8 @@ class RigModel(Model):
             state.line_currents[tap] = values[signal] / amperes
         for index, plain in enumerate(self._island.plain_buses):
             state.bus_voltage[index] = values[Signal(plain.name, "voltage")] / volts
+        for line, contact in self._contacts.items():
+            state.open_lines[line] = float(bool(values[contact]) == (contact.name == "open"))
         if self._island.records_own_loads:
             self._sense_loads(values)
 

@@ -68,7 +68,7 @@ class ProgramPolicy(Policy):
             theirs = one.message
             numbers += one.index, own.round - theirs.round, theirs.est_voltage, theirs.est_share
             numbers += theirs.voltage, theirs.share, theirs.setpoint_before
-        values, marks = self._process.exchange(own.round, numbers, len(heard))
+        values, marks = self._process.ask(own, numbers, len(heard))
         self._setpoint, message.input_voltage, message.input_share = values
         # A mark on one that is no longer listed is out of date, but an isolation is still owed.
         self._findings = {

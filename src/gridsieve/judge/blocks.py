@@ -42,6 +42,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
     points = {"bus": {name: at for at, name in enumerate(setting.grid.names)}}
     parts = {"part": {relay.name: at for at, relay in enumerate(setting.grid.relays)}}
     pairs = {"observer": graph.index, "subject": graph.index}
+    lines = case.island.line_names if case.island.own_breakers else []
     needs_ages = case.live or len(case.run.hosts) > 1 or case.settings.rig or case.island.plant
     return {
         "rounds": (_ROUND_COLUMNS + (("sample_age",) if needs_ages else ()), nodes | statuses),
@@ -49,6 +50,7 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
         "buses": (("voltage",), buses),
         "peaks": (PEAK_COLUMNS, points),
         "own_loads": (OWN_LOAD_COLUMNS, points),
+        "breakers": (("open",), {"line": {name: at for at, name in enumerate(lines)}}),
         "protection": (PROTECTION_COLUMNS, parts),
         "equipment": (EQUIPMENT_COLUMNS, points),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),

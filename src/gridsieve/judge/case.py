@@ -206,6 +206,8 @@ def split(
         keyed["peaks"] = "bus"
     if any(island.records_own_loads for island in scenario.islands):
         keyed["own_loads"] = "bus"
+    if any(island.own_breakers for island in scenario.islands):
+        keyed["breakers"] = "line"
     if any(island.relay_count for island in scenario.islands):
         keyed["protection"] = "part"
     if any(island.equipped_buses for island in scenario.islands):

@@ -9,11 +9,16 @@ from gridsieve.scenario.protection import Relay
 
 
 def are_open(recorded: dict[str, Array], before: Array | None) -> Array:
-    """By round and relay. ``before`` has the answer for the first rounds, if that is known.
-
-    Where a row is missing, a relay stays as it was.
-    """
+    """By round and relay."""
     found = np.where(recorded["present"], ~np.isnan(recorded["tripped_round"]), np.nan)
+    return held_through_gaps(found, before)
+
+
+def held_through_gaps(found: Array, before: Array | None) -> Array:
+    """Which switches are open. ``before`` has the answer for the first rounds, if that is known.
+
+    Where a row is missing, a switch stays as it was.
+    """
     if before is not None:
         found[: len(before)] = before
     return np.asarray(np.where(np.isnan(found), windows.last_known(found), found) > 0)

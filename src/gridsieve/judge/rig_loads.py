@@ -7,7 +7,7 @@ or a grid that rings, so it can cast doubt on a failure, and never excuses one.
 import math
 from collections.abc import Iterator
 from functools import partial, reduce
-from itertools import chain
+from itertools import chain, product
 from typing import NamedTuple
 
 import numpy as np
@@ -76,8 +76,10 @@ class RigLoads(Loads):
         """``own`` has the columns of the table ``own_loads``, if there is one."""
         self._settings, self._grid, self._read = settings, grid, read
         self._timeout_s = settings.rig.timeout_s if settings.rig else 0.0
-        self._lines = grid.laplacian(stated.line_closed[0])
-        self._rating = np.eye(len(grid.rating_kw), len(self._lines)) * grid.rating_kw[:, None]
+        wirings, which = np.unique(stated.line_closed, axis=0, return_inverse=True)
+        # Each state of the breakers, with its rounds.
+        self._wirings = [(grid.laplacian(on), which.ravel() == at) for at, on in enumerate(wirings)]
+        self._rating = np.eye(len(grid.rating_kw), len(grid.names)) * grid.rating_kw[:, None]
         at = steadied(read.voltage, grid.voltage_noise).clip(LOWEST_VOLTAGE)
         self._stated_kw = stated.power_kw / at + stated.current_kw + stated.resistance_kw * at
         more_kw, unsure_kw = self._drawn_beyond(at, stated.resistance_kw - stated.power_kw / at**2)
@@ -122,9 +124,11 @@ class RigLoads(Loads):
 
         With it comes the swing that the readings alone could show, by bus and then for their sum.
         """
-        grid, lines = self._grid, self._lines
-        rating = self._rating.sum(axis=0)
-        drawn = self._read.share @ self._rating - self._read.voltage @ lines
+        grid, rating = self._grid, self._rating.sum(axis=0)
+        drawn = self._read.share @ self._rating
+        for lines, rounds in self._wirings:
+            drawn[rounds] -= self._read.voltage[rounds] @ lines
+        lines = max((lines for lines, _ in self._wirings), key=np.trace)  # which errs the most
         drawn -= slope_kw * (self._read.voltage - at)  # as a steadied voltage lags
 
         # Each bus, and then all together, where the lines and their errors cancel.
@@ -144,7 +148,8 @@ class RigLoads(Loads):
         """Each converter's share beyond what all setpoints give it under the stated loads.
 
         This needs no voltmeter, whose noise hides a load that moves from one bus to another.
-        Converters at a limit give what they are read to give, so each set of them has its own sign.
+        Converters at a limit give what they are read to give, so each set of them has its own sign,
+        and so has each wiring.
         """
         settings, read, sheet = self._settings, self._read, self._grid.sheet
         way = 1 + math.ceil(_LAGS * sheet.lag_ms.max() / settings.round_ms)
@@ -152,15 +157,15 @@ class RigLoads(Loads):
         unshown = max(way, min(math.ceil(1000 * self._timeout_s / settings.round_ms), PHYSICS))
         commanded = windows.previous(read.commanded, np.nan)
         commanded = np.where(np.isnan(commanded), read.setpoint, commanded)
-        for limited in np.unique(self._limited, axis=0):
+        for (lines, wired), limited in product(self._wirings, np.unique(self._limited, axis=0)):
             free = np.flatnonzero(~limited)
             droop = sheet.droop[free]
             sources, fixed = self._rating[free] / droop[:, None], self._rating[limited]
-            impedance = np.linalg.pinv(self._lines + np.diag(sources.sum(axis=0)))[:, free]
+            impedance = np.linalg.pinv(lines + np.diag(sources.sum(axis=0)))[:, free]
             setpoints = np.array([read.setpoint, commanded])[:, :, free]
             fed_kw = setpoints @ sources + read.share[:, limited] @ fixed - self._stated_kw
             given = (setpoints - fed_kw @ impedance) / droop
-            given[:, self._limited[:, free].any(axis=1)] = np.nan
+            given[:, self._limited[:, free].any(axis=1) | ~wired] = np.nan
             # A converter may be anywhere on its way between the setpoints of the last rounds.
             most, least = (
                 end(*map(partial(windows.trailing, end), given, (way, unshown)))

@@ -40,19 +40,26 @@ class Contacts:
             return
         self._faults = [each for each in self._faults if round < (each[1].until or NEVER)]
         active = {(node, fault.fault) for node, fault in self._faults if fault.at <= round}
+        are_open = [count != 0 for count in schedule.openings]
         for node, contacts in enumerate(self._lines):
             if (node, "dead") in active:
                 self.opened[node] = (1 << len(contacts)) - 1
             elif (node, "stuck") not in active or not self._has_read:
-                self.opened[node] = _opened(contacts, schedule)
+                self.opened[node] = _opened(contacts, are_open)
         edges = [f.at if round < f.at else f.until or NEVER for _, f in self._faults]
         self._due, self._rewirings = min(edges, default=NEVER), schedule.rewirings
         self._has_read = True
 
+    def take(self, open_lines: vec[float]) -> None:
+        """As a rig has read them."""
+        are_open = [one != 0.0 for one in open_lines]
+        for node, contacts in enumerate(self._lines):
+            self.opened[node] = _opened(contacts, are_open)
 
-def _opened(contacts: list[tuple[int, ...]], schedule: Schedule) -> i64:
+
+def _opened(contacts: list[tuple[int, ...]], are_open: list[bool]) -> i64:
     bits: i64 = 0
     for place, lines in enumerate(contacts):
-        if any(schedule.openings[line] for line in lines):
+        if any(are_open[line] for line in lines):
             bits |= 1 << place
     return bits

@@ -142,7 +142,8 @@ def plant_size(island: Island) -> int:
     """The bytes in a ``plant_row``."""
     peaks = len(PEAK_COLUMNS) * len(island.buses) * island.dynamics
     own_loads = len(OWN_LOAD_COLUMNS) * len(island.buses) if island.records_own_loads else 0
-    rest = peaks + own_loads + _equipment_size(island)
+    open_lines = len(island.lines) if island.own_breakers else 0
+    rest = peaks + own_loads + open_lines + _equipment_size(island)
     return 8 * (1 + len(PLANT_COLUMNS) * island.size + len(island.plain_buses) + rest)
 
 
@@ -154,14 +155,15 @@ def _equipment_size(island: Island) -> int:
 def plant_row(round: int, plant: Any) -> bytes:
     """A round of one plant, as float64: round + 1, each column by index, the other buses,
     with dynamics each of ``PEAK_COLUMNS`` in ``Island.bus_order``, of a user's plant each of
-    ``OWN_LOAD_COLUMNS`` likewise, ``PROTECTION_COLUMNS`` and ``EQUIPMENT_COLUMNS``."""
+    ``OWN_LOAD_COLUMNS`` likewise, which of a rig's lines are open, ``PROTECTION_COLUMNS`` and
+    ``EQUIPMENT_COLUMNS``."""
     return b"".join([_pack_mark(round + 1), *plant_buffers(plant)])
 
 
 def plant_buffers(plant: Any) -> list[Any]:
     truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
-    rest = [plant.bus_voltage, plant.peaks, plant.own_loads, plant.protection, plant.equipment]
-    return [*truth, *rest]
+    rest = [plant.bus_voltage, plant.peaks, plant.own_loads, plant.open_lines]
+    return [*truth, *rest, plant.protection, plant.equipment]
 
 
 def plant_column(row: bytes, name: str, nodes: int) -> list[float]:

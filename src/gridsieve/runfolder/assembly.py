@@ -83,6 +83,7 @@ class IslandRows:
         self._all_buses = column([f"{island.name}/{b.name}" for b in island.bus_order], pa.string())
         equipped = [f"{island.name}/{bus.name}" for bus in island.equipped_buses]
         self._equipped = column(equipped, pa.string())
+        self._lines = column(island.line_names, pa.string())
         self._relays = column([relay.name for relay in relays(island)], pa.string())
         self._plant_size = plant_size(island)
         self._rows: list[tuple[Records, NDArray[np.int64]]] = []  # with their rounds and nodes
@@ -268,6 +269,7 @@ class IslandRows:
             ("buses", self._buses, 1, True),
             ("peaks", self._all_buses, len(PEAK_COLUMNS), island.dynamics),
             ("own_loads", self._all_buses, len(OWN_LOAD_COLUMNS), island.records_own_loads),
+            ("breakers", self._lines, 1, island.own_breakers),
             ("protection", self._relays, len(PROTECTION_COLUMNS), len(self._relays) > 0),
             ("equipment", self._equipped, len(EQUIPMENT_COLUMNS), len(self._equipped) > 0),
         ):

@@ -56,6 +56,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
     "buses": {"bus": _TEXT, "voltage": _FLOAT},
     "peaks": {"bus": _TEXT, **dict.fromkeys(PEAK_COLUMNS, _FLOAT)},
     "own_loads": {"bus": _TEXT, **dict.fromkeys(OWN_LOAD_COLUMNS, _FLOAT)},
+    "breakers": {"line": _TEXT, "open": _FLOAT},
     "protection": {"part": _TEXT, **dict.fromkeys(PROTECTION_COLUMNS, _FLOAT)},
     "equipment": {"bus": _TEXT, **dict.fromkeys(EQUIPMENT_COLUMNS, _FLOAT)},
     "claims": {
@@ -151,6 +152,7 @@ def _tables_of(island: Island) -> list[str]:
         "protection": island.relay_count > 0,
         "equipment": bool(island.equipped_buses),
         "own_loads": island.records_own_loads,
+        "breakers": island.own_breakers,
     }
     return [name for name in TABLES if optional.get(name, True)]
 

@@ -11,7 +11,7 @@ from typing import Any, TypedDict, Unpack
 import msgspec
 
 from gridsieve.scenario import classes, series
-from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
+from gridsieve.scenario.model import RECORDED, Bus, Event, Scenario, without_defaults
 from gridsieve.scenario.place import Place, parse_toml, read_text
 from gridsieve.scenario.resolve import check_resolved, injected, resolve
 
@@ -131,7 +131,7 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             del island["policy"], island["options"]
         if island["plant"] is None:
             del island["plant"], island["plant_options"]
-        for key in ("own_loads", "share_by_charge"):
+        for key in (*RECORDED, "share_by_charge"):
             if not island[key]:
                 del island[key]
     for table, keys in _SELDOM_GIVEN.items():

@@ -3,6 +3,7 @@
 This is what the engines run and what a run folder's ``scenario.toml`` holds.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from functools import cache
 from typing import Annotated, Any, ClassVar, Literal, NamedTuple
@@ -145,6 +146,9 @@ class Meter(OwnSensors, kw_only=True):
     bus: str
 
 
+RECORDED = ("own_loads", "own_breakers")  # an island's keys that only a stored scenario has
+
+
 class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     name: str
     volts: Volts = 380.0
@@ -161,6 +165,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     plant: str | None = None  # "file.py:Class", in place of the built-in plant
     plant_options: dict[str, Any] = {}  # handed to that plant
     own_loads: bool = False  # whether that plant's rows, or a rig's, have the loads that it adds
+    own_breakers: bool = False  # whether a rig's rows have the states of its breakers
 
     @property
     def converters(self) -> list[Bus]:
@@ -192,6 +197,15 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
             bool(bus.standby or (bus.capacity_kwh and (bus.min_soc or self.share_by_charge)))
             for bus in self.converters
         ]
+
+    @property
+    def line_names(self) -> list[str]:
+        """By their ends' full names. Of parallel lines, the later ones have a number too."""
+        names, seen = [], Counter[str]()
+        for line in self.lines:
+            seen[name := f"{self.name}/{line.start} to {self.name}/{line.end}"] += 1
+            names.append(name if seen[name] == 1 else f"{name} ({seen[name]})")
+        return names
 
     @property
     def relay_count(self) -> int:
@@ -399,6 +413,7 @@ class Program(Struct, kw_only=True, forbid_unknown_fields=True):
     command: Annotated[list[str], Meta(min_length=1)]
     timeout_s: Annotated[float, Meta(ge=0.01, le=86_400)] = 5.0  # for each answer
     screens: bool = False  # it also makes the estimates, and the marks on its neighbors
+    contacts: bool = False  # it is also told the breaker contacts that are wired to its node
 
     @property
     def name(self) -> str:
@@ -417,8 +432,10 @@ class WordAddress(NamedTuple):
 
 class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     bus: str
-    signal: Literal["voltage", "current", "setpoint", "line", "load", "at_floor", "at_ceiling"]
-    to: str | None = None  # for a line: its far end, toward which its current counts
+    signal: Literal[
+        "voltage", "current", "setpoint", "line", "load", "at_floor", "at_ceiling", "open", "closed"
+    ]
+    to: str | None = None  # for a line or its breaker: the far end, toward which a current counts
     address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire, from 0
     scale: Number = 1.0  # volts or amperes for each count
     type: Literal["int16", "uint16", "int32", "uint32", "float32"] = "int16"

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from gridsieve.scenario import events
-from gridsieve.scenario.model import Settings
+from gridsieve.scenario.model import RECORDED, Settings
 from gridsieve.scenario.place import Place, absolute, shown
 
 FMU_SUFFIX = ".fmu"
@@ -26,7 +26,7 @@ def resolve(
     notify: Callable[[str], None],
 ) -> dict[str, Any]:
     """An island's table, with the plant's path made absolute. Such a plant may have dynamics."""
-    table = {key: table[key] for key in table if key != "own_loads"}  # a stored scenario has it
+    table = {key: table[key] for key in table if key not in RECORDED}  # a stored scenario has them
     if table.get("plant") is None:
         if table.get("plant_options"):
             notify(f"ignored {place.key}.plant_options, as that island has the built-in plant")

@@ -7,6 +7,7 @@ from gridsieve.scenario.model import Event, Island, OwnSensors, Register, Rig, S
 from gridsieve.scenario.place import Place
 
 _OPTIONAL = ("at_floor", "at_ceiling")
+_CONTACTS = ("open", "closed")  # a breaker's, which is not 0 in that state
 _FLOAT_STEP = 2.0**-14  # of a float32 up to 1,024
 _FLOAT_PRECISION = 2.0**-23  # its step at most, as a part of any value
 
@@ -57,6 +58,7 @@ def check(scenario: Scenario, place: Place) -> None:
     volts = _step(rig, "voltage", highest) + 2 * _step(rig, "setpoint", highest)
     island = scenario.islands[0]
     island.own_loads = bool(load_steps(rig))
+    island.own_breakers = bool(contacts(rig, island))
     stated: list[SensorSheet | OwnSensors] = [scenario.sensors, *island.converters, *island.meters]
     for sensors in stated:
         if sensors.resolution_v is not None:
@@ -72,6 +74,13 @@ def load_steps(rig: Rig) -> dict[str, float]:
     """The buses whose loads have an ammeter, each with its step in amperes."""
     buses = [register.bus for register in rig.registers if register.signal == "load"]
     return {bus: _step(rig, "load", bus=bus) for bus in buses}
+
+
+def contacts(rig: Rig, island: Island) -> dict[int, Signal]:
+    """By line, if its breaker has a register. Parallel lines switch together."""
+    by_ends = {frozenset((one.bus, one.to)): one for one in by_signal(rig) if one.name in _CONTACTS}
+    ends = (frozenset((line.start, line.end)) for line in island.lines)
+    return {number: by_ends[pair] for number, pair in enumerate(ends) if pair in by_ends}
 
 
 def coarsest_amperes(rig: Rig) -> float:
@@ -90,11 +99,16 @@ def _check_signals(rig: Rig, island: Island, place: Place) -> None:
     needed += [line for bus in island.node_buses for line in lines_at(island, bus)]
     allowed = {*needed, *(Signal(bus, name) for bus in converters for name in _OPTIONAL)}
     allowed.update(Signal(bus.name, "load") for bus in island.buses)
-    given = by_signal(rig)
+    given, unwired = by_signal(rig), {frozenset((one.start, one.end)) for one in island.lines}
     for number, signal in enumerate(given):
-        if signal.name == "line" and signal.to is None:
+        if signal.name in ("line", *_CONTACTS) and signal.to is None:
             raise (place / number / "to").error("missing; name the bus at the line's far end")
-        if signal not in allowed:
+        if signal.name in _CONTACTS:
+            if (ends := frozenset((signal.bus, signal.to))) not in unwired:
+                cause = f"no line without a contact joins {signal.bus!r} and {signal.to!r}"
+                raise (place / number).error(cause)
+            unwired.remove(ends)
+        elif signal not in allowed:
             cause = (
                 "is given twice" if signal.twin else "is nothing that a node here senses or sets"
             )

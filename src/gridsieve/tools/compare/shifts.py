@@ -103,7 +103,7 @@ def _unsafe(chunk: chunks.Chunk) -> Array:
 
 def _grid_alone(case: Case) -> Setting:
     """Without what the controllers recorded, which is most of the reading."""
-    wanted = "plant", "buses", "peaks", "own_loads", "protection", "equipment"
+    wanted = "plant", "buses", "peaks", "own_loads", "breakers", "protection", "equipment"
     groups = {table: found for table, found in case.groups.items() if table in wanted}
     return Setting(replace(case, groups=groups))
 
