@@ -24,4 +24,5 @@ The rows, notes, stores and datagrams of fuzzed runs stayed the same, bit for bi
 ## What is left
 
 The interpreter's call of `judge`, a new sample, and the mark that says which node to blame for a crash.
-A method that is put on the instance after `__init__` is no longer seen. `Screened` already decided by the class whether neighbors can redo `steer`.
+
+At first `Subclassed` asked only once, so a method that a policy put on itself later was ignored in silence. It now asks at each call, with a look into the instance's and the class's attributes.

@@ -28,13 +28,7 @@ class Subclassed(Policy):
         self.quotes_truly = policy.quotes_truly
         self.is_users_detector = policy.is_users_detector
         self._policy = policy
-        self._judges = _overrides(policy, "judge")
-        self._recalls = _overrides(policy, "recall")
-        self._prepares = _overrides(policy, "prepare")
-        self._rules = _overrides(policy, "rule")
-        self._reports = _overrides(policy, "report")
-        self._steers = _overrides(policy, "steer")
-        self._redoes = _overrides(policy, "redo_setpoint")
+        self._attributes: dict[str, object] = getattr(policy, "__dict__", {})
 
     def screens(self) -> bool:
         return self._policy.screens()
@@ -52,43 +46,43 @@ class Subclassed(Policy):
         self._policy.note_reinstatement(own, neighbor)
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        if self._judges:
+        if self._overrides("judge"):
             return self._policy.judge(own, neighbor)
         return Screened.judge(self._policy, own, neighbor)
 
     def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        if self._recalls:
+        if self._overrides("recall"):
             return self._policy.recall(own, neighbor)
         return Screened.recall(self._policy, own, neighbor)
 
     def prepare(self, own: Own, message: Message) -> None:
-        if self._prepares:
+        if self._overrides("prepare"):
             self._policy.prepare(own, message)
         else:
             Screened.prepare(self._policy, own, message)
 
     def rule(self, message: Message) -> tuple[float, float]:
-        if self._rules:
+        if self._overrides("rule"):
             return self._policy.rule(message)
         return Screened.rule(self._policy, message)
 
     def report(self, message: Message) -> tuple[float, float]:
-        if self._reports:
+        if self._overrides("report"):
             return self._policy.report(message)
         return Screened.report(self._policy, message)
 
     def steer(self, own: Own, message: Message) -> float:
-        if self._steers:
+        if self._overrides("steer"):
             return self._policy.steer(own, message)
         return Screened.steer(self._policy, own, message)
 
     def redo_setpoint(self, message: Message) -> float:
-        if self._redoes:
+        if self._overrides("redo_setpoint"):
             return self._policy.redo_setpoint(message)
         return Screened.redo_setpoint(self._policy, message)
 
-
-def _overrides(policy: Screened, method: str) -> bool:
-    """In its class, or on the instance as it starts."""
-    inherited: object = getattr(Screened, method).__get__(policy)
-    return bool(getattr(policy, method) != inherited)
+    def _overrides(self, method: str) -> bool:
+        """It is asked at each call, as a policy may replace a method at any time."""
+        if method in self._attributes:
+            return True
+        return getattr(type(self._policy), method) is not getattr(Screened, method)
