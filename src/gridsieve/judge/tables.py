@@ -21,7 +21,7 @@ from gridsieve.runfolder.manifest import table_files
 from gridsieve.runfolder.tables import SMALL, groups_with_room, reader, require_room
 from gridsieve.scenario.limits import NAME_BYTES
 from gridsieve.scenario.model import Event
-from gridsieve.scenario.parquet import CELL_BYTES, coded_sizes
+from gridsieve.scenario.parquet import CELL_BYTES, coded_sizes, column_chunk
 from gridsieve.system.unpacking import Allowance
 
 Rows = dict[str, Array]
@@ -87,7 +87,7 @@ def locate(
 ) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it.
 
-    Files that are known to be ``altered`` stay shut: a wrong bit in a footer can abort PyArrow.
+    Files that are known to be ``altered`` stay shut.
     """
     found: dict[str, list[Group]] = defaultdict(list)
     for path in (path for path in table_files(table) if path not in altered):
@@ -96,7 +96,7 @@ def locate(
             place = {name: at for at, name in enumerate(file.schema.names)}["round"]
             groups = groups_with_room(path) if table.stem in SMALL else range(file.num_row_groups)
             for number in groups:
-                rounds: Any = file.metadata.row_group(number).column(place).statistics
+                rounds: Any = column_chunk(file, number, place).statistics
                 span = (rounds.min, rounds.max) if rounds and rounds.has_min_max else (0, NEVER)
                 Allowance(path).spend(size, coded_sizes(file, [number], columns))
                 names = file.read_row_group(number, [key], use_threads=False).column(key)

@@ -30,12 +30,25 @@ def _is_flat(leaf: pq.ColumnSchema) -> bool:
     return leaf.path == leaf.name and not leaf.max_repetition_level
 
 
+def column_chunk(file: pq.ParquetFile, group: int, column: int) -> pq.ColumnChunkMetaData:
+    """Its ``statistics`` too may be read, whatever the footer holds.
+
+    If PyArrow finds a footer wrong while it makes either, the process aborts. Its reader makes the
+    first check and raises, so that is asked for no rows beforehand.
+    """
+    next(file.reader.iter_batches(0, [group], [column], use_threads=False), None)
+    chunk = file.metadata.row_group(group).column(column)
+    if chunk.physical_type != file.schema.column(column).physical_type:
+        raise OSError(f"its footer gives the column {chunk.path_in_schema} two types")
+    return chunk
+
+
 def sizes(file: pq.ParquetFile, groups: Sequence[int], columns: Sequence[int]) -> Iterator[int]:
     """The parts of the unpacked size, found in little memory."""
     yield from coded_sizes(file, groups, columns)
     # A text may be stored once for many cells, but none is longer than all that is stored.
     for number, at in product(groups, columns):
-        chunk = file.metadata.row_group(number).column(at)
+        chunk = column_chunk(file, number, at)
         if chunk.physical_type != "BYTE_ARRAY":
             continue
         if not _is_flat(file.schema.column(at)):
@@ -53,6 +66,6 @@ def coded_sizes(
 ) -> Iterator[int]:
     """The same by the footer alone, if texts are read as dictionaries."""
     for number, at in product(groups, columns):
-        chunk = file.metadata.row_group(number).column(at)
+        chunk = column_chunk(file, number, at)
         width = max(CELL_BYTES, file.schema.column(at).length or 0)
         yield max(chunk.num_values * width, chunk.total_uncompressed_size, 0)
