@@ -58,6 +58,27 @@ def test_no_call_forks_a_process_that_has_other_threads(script, engine):
     assert script(OTHER, body, engine=engine).split() == ["True", "True", "True", "0"]
 
 
+def test_the_fork_for_a_class_waits_for_another_threads_product(script, monkeypatch):
+    """That thread is inside a product nearly all the time."""
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "2")
+    body = """
+        import faulthandler, numpy
+        faulthandler.dump_traceback_later(120, exit=True)
+        square, is_over = numpy.ones((700, 700)), threading.Event()
+
+        def multiply():
+            while not is_over.is_set():
+                assert (square @ square)[0, 0] == 700
+
+        products = other.submit(multiply)
+        for _ in range(3):
+            gridsieve.run(gridsieve.build(TABLES, policy=Mine), engine=ENGINE, report=False)
+        is_over.set()
+        print(products.result())
+    """
+    assert script(DETECTOR, OTHER, body) == "None"
+
+
 def test_a_class_costs_it_one_fork_and_stays_known_to_it(script):
     body = """
         forks, tables = [], TABLES | {"control": {"policy": Mine}}
