@@ -279,12 +279,12 @@ def test_a_load_or_limit_of_its_own_breaks_no_promise(tmp_path, monkeypatch, pla
 def test_its_own_loads_are_on_record(tmp_path, plant):
     judged(plant, tmp_path / "o")
     run = gridsieve.open_run(tmp_path / "o")
-    own = run.frame("own_loads").query("current_kw != 0")
+    own = run.frame("own_loads").query("current_kw > 0 or current_kw < 0")
     assert list(own["round"]) == list(range(300, 600)) and own.bus.nunique() == 1
     assert np.allclose(own.current_kw, 3 * run.scenario.islands[0].volts / 1000)
 
 
-@pytest.mark.parametrize(("period", "lasts"), [(600, 300), (60, 30), (600, 3)])
+@pytest.mark.parametrize(("period", "lasts"), [(600, 300), (60, 30), (600, 3), (2, 1), (8, 3)])
 def test_a_load_that_it_keeps_to_itself_leaves_the_run_open(tmp_path, period, lasts):
     promises = judged(
         type("Mine", (Secretive,), {"period": period, "lasts": lasts}), tmp_path / "o"
@@ -332,7 +332,16 @@ def ringing(tmp_path, plant):
     return gridsieve.run(scenario, tmp_path / "o", engine="virtual").verdict
 
 
-@pytest.mark.parametrize("plant", [{"dynamics": True}, {"plant": Wrapped}])
+def vouching(plant):
+    """It returns that it has no loads of its own."""
+
+    def step(self, inputs):
+        return plant.step(self, inputs)._replace(own_load_a=[0.0] * len(inputs.load_a))
+
+    return type(f"Vouching{plant.__name__}", (plant,), {"step": step})
+
+
+@pytest.mark.parametrize("plant", [{"dynamics": True}, {"plant": vouching(Wrapped)}])
 def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
     assert ringing(tmp_path, plant).promises["agreement"] == "broken"
 
@@ -374,7 +383,7 @@ def test_only_its_own_loads_tell_a_plant_that_rings_from_one_whose_load_pulses(t
         scenario = scenarios.from_dict({"rounds": 260, "island": [island]})
         return gridsieve.run(scenario, tmp_path / plant.__name__, engine="virtual", report=False)
 
-    rings = run(Resonant, folder=str(tmp_path))
+    rings = run(vouching(Resonant), folder=str(tmp_path))
     pulses = run(Mimicking, drawn_a=np.load(tmp_path / "drawn.npy").tolist())
     for name in ("rounds", "plant", "buses", "peaks", "verdicts"):
         assert rings.frame(name).equals(pulses.frame(name))
@@ -382,6 +391,9 @@ def test_only_its_own_loads_tell_a_plant_that_rings_from_one_whose_load_pulses(t
     assert pulses.verdict.promises["agreement"] == "not_exercised"
     assert rings.verdict.promises["agreement"] == "broken"
     assert "taken for a capacitor's current" in " ".join(rings.verdict.notes)
+    either = run(Resonant, folder=str(tmp_path)).verdict
+    assert either.promises["agreement"] == "inconclusive" and either.status == "inconclusive"
+    assert "own_load_a" in either.inconclusive[0]
 
 
 class Pulsing(Batteries):

@@ -34,7 +34,7 @@ _UNREHEARSED = (
     "not show that a smaller one would be."
 )
 _HANG = (
-    "{} was gone for good from round {}. A hang of its policy in the {} rounds before that would "
+    "{} was gone for good from round {}. A hang of its {} in the {} rounds before that would "
     "have left no trace."
 )
 
@@ -86,18 +86,29 @@ class BlindSpots:
         return [_IMBALANCE.format(grid.names[bus], amperes)] if self._imbalance[bus] > CALM else []
 
     def _hangs(self) -> list[str]:
-        """A user's policy dies with its node, and until then a hang looks like a slow round."""
-        case, timeline = self._setting.case, self._setting.timeline
-        if not case.live or case.settings.control.policy in policies.OPTIONS:
+        """Until it is gone, code that hangs looks like a slow round.
+
+        A user's policy dies with its node. A program is awaited, unless its host fails too.
+        """
+        case, timeline, names = (
+            self._setting.case,
+            self._setting.timeline,
+            self._setting.graph.names,
+        )
+        if not case.live:
             return []
         running = timeline.running
-        sudden = timeline.away[-1] if case.run.waited else ~running[-1]  # an event waits for it
+        if case.settings.control.policy in policies.OPTIONS:
+            programmed = [node for one in case.settings.programs for node in one.nodes]
+            code, sudden = "program", timeline.away[-1] & np.isin(names, programmed)
+        else:  # where time waits, so does an event
+            code, sudden = "policy", timeline.away[-1] if case.run.waited else ~running[-1]
         gone = np.flatnonzero(sudden & running.any(axis=0))
         if not len(gone):
             return []
         since = timeline.ends[np.flatnonzero(running[:, gone[0]])[-1]]
         others = f" The same goes for {len(gone) - 1} more there." if len(gone) > 1 else ""
-        return [_HANG.format(self._setting.graph.names[gone[0]], since, TIMELY) + others]
+        return [_HANG.format(names[gone[0]], since, code, TIMELY) + others]
 
 
 def dropped_lies(scenario: Scenario, run: RunInfo, liars: list[Liar]) -> list[str]:

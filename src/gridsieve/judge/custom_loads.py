@@ -38,15 +38,21 @@ class CustomLoads(Loads):
     ) -> None:
         """``own`` has the columns of the table ``own_loads``, if there is one."""
         self._known, stated = known, known.conditions
-        none = np.zeros(stated.power_kw.shape)
-        added = {name: bridged(own.get(name, none)) for name in OWN_LOAD_COLUMNS}
+        unknown = np.full(stated.power_kw.shape, np.nan)
+        told = {name: own.get(name, unknown) for name in OWN_LOAD_COLUMNS}
+        has_row = own.get("present", True)
+        added = {
+            name: bridged(np.where(has_row, np.nan_to_num(kw), kw)) for name, kw in told.items()
+        }
+        # A plant that returns its loads vouches that any other current is a capacitor's.
+        vouches = bridged(np.where(has_row, ~np.isnan(sum(told.values())), np.nan)).all(axis=1)
         self._added = np.sum([*added.values()], axis=0) / grid.smallest_kw
         self._limits = held_to(true, CALM)
         found = limits.flagged(settings, grid, stated, true.share, true.flags)
         now = found._replace(**{name: getattr(found, name) + kw for name, kw in added.items()})
         super().__init__(grid, now)
         self.imbalance = _imbalance(settings, grid, now, true)
-        moved = _may_have_moved(grid, self.imbalance, bridged(true.voltage))
+        moved = _may_have_moved(grid, self.imbalance, bridged(true.voltage), vouches)
         self.untold = np.where(moved, np.inf, 0.0)
         drawn, unsure = self.imbalance
         one_way = [windows.streak(side * drawn > CALM + unsure) > TIMELY for side in (1, -1)]
@@ -76,10 +82,13 @@ def _imbalance(settings: Scenario, grid: StatedGrid, now: Conditions, true: Read
     return Imbalance(bridged(kw) / grid.smallest_kw, bridged(unsure_kw) / grid.smallest_kw)
 
 
-def _may_have_moved(grid: StatedGrid, imbalance: Imbalance, voltage: Array) -> Array:
+def _may_have_moved(
+    grid: StatedGrid, imbalance: Imbalance, voltage: Array, vouches: Array
+) -> Array:
     """The rounds in which an imbalance has lately changed for longer than a capacitor's current.
 
     Whether a change will last is not known at once, so a new extreme counts too for a while.
+    A load that pulses looks just like a grid that rings, so that counts unless the plant vouches.
     """
     rating = np.pad(grid.rating_kw, (0, len(grid.names) - len(grid.rating_kw))) / grid.smallest_kw
     slack = CALM + _ANSWER * rating.clip(1) * windows.swing(voltage, QUIET)
@@ -95,4 +104,5 @@ def _may_have_moved(grid: StatedGrid, imbalance: Imbalance, voltage: Array) -> A
     earlier[PHYSICS + 1 :] = imbalance.drawn[: -PHYSICS - 1]
     was_low, was_high = extremes(earlier, QUIET)
     new = np.maximum(was_low - low, high - was_high)
-    return np.asarray((np.fmax(lasting, new) > slack).any(axis=1))
+    moved = np.where(vouches[:, None], np.fmax(lasting, new), windows.swing(imbalance.drawn, QUIET))
+    return np.asarray((moved > slack).any(axis=1))

@@ -1,5 +1,6 @@
 """An island's plant: the built-in one, or the user's own behind the same sensors."""
 
+import math
 from collections.abc import Callable, Collection
 from copy import deepcopy
 from operator import add, sub
@@ -111,12 +112,16 @@ class CustomModel(Model):
             state.reference[index] = followed
 
     def _show_loads(self, stated: list[list[float]], inputs: Inputs, outputs: Outputs) -> None:
-        """What it has added to its inputs in place, and what it says that it adds."""
+        """What it has added to its inputs in place, and what it says that it adds.
+
+        A plant that returns none of its loads has not said that the others are 0, so they are NaN.
+        """
         own_kw: list[float] = []
+        tells = any(getattr(outputs, f"own_{name}") is not None for name in _LOADS)
         units_per_kw = 1000.0, self._a_per_kw, self._a_per_kw / self._volts
         for name, before, per_kw in zip(_LOADS, stated, units_per_kw, strict=True):
             most = self._most_a / self._a_per_kw * per_kw
-            added = [0.0] * len(before)
+            added = [0.0 if tells else math.nan] * len(before)
             if getattr(inputs, name) != before:
                 added = list(map(sub, self._numbers(inputs, name, self._buses, most), before))
             if getattr(outputs, f"own_{name}") is not None:
