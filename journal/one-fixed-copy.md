@@ -58,6 +58,16 @@ These are single runs on the same cores, compiled. Memory is the proportional se
 
 So a load of its own costs a controller 0.8 MiB for plain Python, and 9.6 MiB with NumPy alone. It would also break files that keep a lock or a port. Live controllers therefore share a load whenever a trial shows that it leaves no thread and nothing open that forks would share.
 
+## A thread beside a lock
+
+A file that kept a lock or a port was loaded once, so the controllers lacked its threads. A detector that relied on one did nothing, and the run was falsely `broken`.
+
+| option | outcome |
+|---|---|
+| Refuse such a file | Breaks sound ones, such as any that serves metrics on a port. It is left only for a lock or a port that native code takes. |
+| Start its threads again in each fork | Not built. A queue would wake the waiter that the fork lacks, and lose that item. |
+| **The trial load stays and keeps the claims, and each controller loads with those waived** | Chosen. Only the locks that are still held after the load are waived, so one that guards a cache still excludes. |
+
 ## When the command is killed
 
 SIGKILL left a program's log in the mirror, and the copy in the temporary folder for good.
@@ -65,8 +75,8 @@ SIGKILL left a program's log in the mirror, and the copy in the temporary folder
 | option | outcome |
 |---|---|
 | Hand back at the next run | Not built. There may be no next run, and it cannot tell a dead copy from one in use on a shared disk. |
-| Hand back every second | Not built. It still loses the last lines, which are the ones that explain a hang. |
 | **A shell outside the process group waits on a pipe** | Chosen. It starts Python only if the pipe closes without a word. It does not outlast a power loss, or a kill of the whole control group. |
+| **And for a program, it hands back every 0.2 s what a file has gained** | Added for those two. By itself it would lose the last lines, which explain a hang. A file that was rewritten waits for the end, since half of a database is worse than an old one. |
 
 ## What I got wrong
 

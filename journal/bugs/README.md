@@ -4,7 +4,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Open, wholly or in part
 
-- [A late crash of a wrapped program was missed](a-late-crash-of-a-wrapped-program-was-missed.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
 - [With dynamics, a converter at a limit steered by a broken sensor](a-converter-at-a-limit-steered-by-a-broken-sensor.md)
@@ -13,7 +12,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One liar that claims a full disk and a high voltage holds the mean off](a-false-full-disk-holds-the-mean-off.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
-- [A fork hangs beside another thread's matrix product](a-fork-beside-a-matrix-product-hangs.md)
 - [A sweep or a run hung if another thread was judging or importing](a-fork-hangs-if-another-thread-is-judging-or-importing.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
@@ -263,6 +261,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A profile that was added after `expand` erased a bus's generation](a-profile-erased-an-expanded-buss-generation.md)
 - [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
 - [A gate passed although its profile's peak fell into a host's outage](a-profiles-peak-fell-into-an-outage.md)
+- [A late crash of a wrapped program was missed](a-late-crash-of-a-wrapped-program-was-missed.md)
+- [A fork hangs beside another thread's matrix product](a-fork-beside-a-matrix-product-hangs.md)
+- [A damaged Parquet footer aborted the command](a-damaged-footer-aborted-the-command.md)
+- [A pulsing load of a user's plant was taken for ringing](a-pulsing-load-was-taken-for-ringing.md)
 - [A program crashed unseen after its last answer](a-program-crashed-unseen-after-its-last-answer.md)
 - [A live program got gridsieve's PYTHONPATH](a-program-got-gridsieves-pythonpath.md)
 - [Under a baseline, a program's `share_error` and `lift` were 0](a-program-got-no-errors-under-a-baseline.md)

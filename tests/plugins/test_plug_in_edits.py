@@ -11,12 +11,15 @@ import zipfile
 from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 from plug_in_scripts import ENGINES
 
 import gridsieve
 from gridsieve import plugins
 from gridsieve.plugins import copy
+from gridsieve.plugins.copy import Copy
+from gridsieve.plugins.named import Role, Wanted
 from gridsieve.runner import recording
 
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 80
@@ -231,6 +234,43 @@ def test_nor_when_the_command_is_killed(shell, engine, monkeypatch, tmp_path_fac
     assert (shell.folder / "log").read_text().split() == ["earlier", "line"]
     assert (shell.folder / "fw/beside").read_text().split() == ["line"]
     assert not any(temporary.glob("gridsieve-copy-*"))
+
+
+def test_nor_when_the_power_fails_and_takes_the_temporary_folder(
+    shell, monkeypatch, tmp_path_factory
+):
+    monkeypatch.setenv("TMPDIR", str(temporary := tmp_path_factory.mktemp("temporary")))
+    given = *program(shell, ["./fw/main.py"]), "--rounds", 10_000_000, "--engine", "virtual"
+    log, beside, deadline = shell.folder / "log", shell.folder / "fw/beside", time.monotonic() + 60
+    with shell.start(*RUN, *given) as run:
+        while not (beside.exists() and beside.read_text() and "line" in log.read_text()):
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.05)
+        for one in [*psutil.Process(run.pid).children(recursive=True), run]:
+            one.kill()
+    shutil.rmtree(temporary)
+    assert (log.read_text().split(), beside.read_text().split()) == (["earlier", "line"], ["line"])
+
+
+def test_only_what_has_grown_is_handed_back_before_the_end(tmp_path):
+    (root := tmp_path / "copy").mkdir()
+    copy, names = Copy(root), ["log", "state", "scratch"]
+    for name in names[:2]:
+        (tmp_path / name).write_text("old ")
+        copy.take(Wanted(str(tmp_path / name), Role.NAMED))
+    copy.fill_mirror()
+    log, state, scratch = (Path(f"{copy.mirror}{tmp_path}", name) for name in names)
+
+    def handed(is_last):
+        copy.hand_back(is_last)
+        return [path.exists() and path.read_text() for path in map(tmp_path.joinpath, names)]
+
+    log.write_text("old a"), state.write_text("anew, and longer"), scratch.write_text("x")
+    assert handed(False) == handed(False) == ["old a", "old ", "x"]
+    (tmp_path / "log").write_text("old a, another host's, ")
+    log.write_text("old ab"), scratch.unlink()
+    assert handed(True) == handed(True) == ["old a, another host's, b", "anew, and longer", False]
 
 
 @pytest.mark.parametrize(

@@ -120,13 +120,30 @@ def test_one_files_lock_does_not_take_another_files_threads(shell):
 
 
 @pytest.mark.serial
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one process can load it")
-def test_nor_its_own(shell):
+@pytest.mark.parametrize(
+    "claim",
+    [
+        "import fcntl; L = open('lock', 'a+'); fcntl.flock(L, fcntl.LOCK_EX)",
+        "import socket; SERVER = socket.create_server(('127.0.0.1', {port}))",
+    ],
+    ids=["lock", "port"],
+)
+def test_nor_its_own(shell, claim):
+    """Meanwhile no other process can have that lock or port."""
     top, start = HOLDINGS["thread"]
-    write(
-        shell, f"import fcntl; L = open('lock', 'a+'); fcntl.flock(L, fcntl.LOCK_EX); {top}", start
-    )
-    shell(*RUN)
+    claim = claim.format(port=free_port())
+    rival = [sys.executable, "-S", "-c", claim.replace("LOCK_EX", "LOCK_EX | fcntl.LOCK_NB")]
+    start += f"; assert site.index or subprocess.run({rival}, capture_output=True).returncode"
+    write(shell, f"import subprocess; {claim}; {top}", start)
+    shell(*RUN, *CRASH)
+
+
+@pytest.mark.serial
+def test_a_thread_beside_a_native_lock_ends_the_run_and_says_why(shell):
+    lock = "import ctypes; L = open('lock', 'a+'); ctypes.CDLL(None).flock(L.fileno(), 2)"
+    write(shell, f"{lock}; {HOLDINGS['thread'][0]}")
+    done = shell(*RUN, expect=3)
+    assert "Start the thread in __init__" in " ".join((done.stdout + done.stderr).split())
 
 
 @pytest.mark.serial

@@ -203,14 +203,23 @@ class Copy:
             copied = [entry for entry in self.entries() if entry.is_copied]
             mirror.fill(self.mirror, [(e.path, e.target, self.content(e)) for e in copied])
 
-    def hand_back(self) -> None:
+    def hand_back(self, is_last: bool = True) -> None:
         """Give the user what code has written into the mirror, if this machine has its folder."""
-        first = {entry.target: self.content(entry) for entry in self.entries() if entry.is_copied}
-        for path in list(mirror.written(self.mirror)):
-            homes = (home for home in self.homes if Path(path).is_relative_to(home))
-            if not self.is_away or any(map(os.path.isdir, homes)):
-                content = first[path].read_bytes() if path in first else None
-                mirror.hand_back(self.mirror, path, content)
+        with self._locked():
+            first = {one.target: self.content(one) for one in self.entries() if one.is_copied}
+            given: dict[str, mirror.Given] = {}
+            with suppress(FileNotFoundError):
+                given = pickle.loads(self._read("given"))
+            for path in list(mirror.written(self.mirror)):
+                homes = (home for home in self.homes if Path(path).is_relative_to(home))
+                if not self.is_away or any(map(os.path.isdir, homes)):
+                    before = given.get(path) or mirror.Given().extended(
+                        first[path].read_bytes() if path in first else b""
+                    )
+                    given[path] = mirror.hand_back(self.mirror, path, before, is_last)
+                    folders.replace(self.root / "given", pickle.dumps(given), sync=False)
+            for path in given.keys() - first.keys() if is_last else ():
+                mirror.take_back(self.mirror, path, given[path])
 
     def place(self, path: str) -> str:
         """Where Python code is to see a file or a folder of the user's."""

@@ -50,6 +50,8 @@ def fixed(scenario: Scenario) -> Iterator[Copy | None]:
         return
     with nullcontext(_active.copy) if _active.copy else new_copy() as copy:
         copy.add(scenario)
+        if scenario.programs:
+            ending.follow(copy)
         yield copy
 
 

@@ -9,7 +9,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from importlib import import_module
 from importlib.util import find_spec
@@ -17,9 +17,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins import fixing, trial, view
+from gridsieve.plugins import claims, fixing, trial, view
 from gridsieve.plugins.copy import Copy
-from gridsieve.plugins.loading import START_S, load
+from gridsieve.plugins.loading import START_S, load, refuse
 from gridsieve.plugins.named import files, is_users, specs
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
@@ -27,6 +27,11 @@ from gridsieve.system import logs, processes, threads, workers
 from gridsieve.system.children import Ended, Helper
 
 Result = TypeVar("Result")
+
+_NO_THREADS = (
+    "it starts a thread as it loads, so each live controller must load it. But it also takes "
+    "something that only one process can have. Start the thread in __init__"
+)
 
 
 class _Kept(threading.local):
@@ -38,6 +43,7 @@ class _Kept(threading.local):
 
 _kept = _Kept()
 _is_host = False
+_keepers: list[Helper] = []  # of the claims that are waived here
 os.register_at_fork(after_in_child=lambda: vars(_kept).clear())
 
 
@@ -127,22 +133,35 @@ def import_libraries(copy: Copy | None, named: list[str]) -> None:
 
 
 def share(spec: str) -> bool:
-    """Load a file for all later forks of this process. False if each must load it for itself.
-
-    Each cannot, if it takes something that only one process can have, such as a port or a lock.
-    """
+    """Load a file for all later forks of this process. False if each must load it for itself."""
     if ":" not in spec or classes.is_spec(spec) or view.current is None:
         return True
     begin = partial(trial.begin, view.current.copy, view.current.seed)
-    with Helper(begin) as first:
-        found = first.call(trial.observe, spec)
-        if not (found.survives_a_fork or found.is_exclusive):
-            with Helper(begin) as second, suppress(InputError, Ended):
-                second.call(trial.observe, spec)
-                return False
+    with ExitStack() as trials:
+        found = trials.enter_context(first := Helper(begin)).call(trial.observe, spec)
+        if found.has_pythons_threads:
+            if found.locks <= found.claims and _loads_again(spec, begin, found.claims):
+                if found.claims:
+                    claims.waive(found.claims)
+                    trials.pop_all()
+                    _keepers.append(first)
+            else:
+                refuse(spec, _NO_THREADS)
+            return False
+        if not (found.survives_a_fork or found.locks) and _loads_again(spec, begin, set()):
+            return False
     load(spec, object)
     threads.pause_openmp()
     return True
+
+
+def _loads_again(spec: str, begin: Callable[[], object], waived: set[claims.Claim]) -> bool:
+    """Beside a load that is still there."""
+    with Helper(begin) as second, suppress(InputError, Ended):
+        second.call(claims.waive, waived)
+        second.call(trial.observe, spec)
+        return True
+    return False
 
 
 def hosted(scenario: Scenario, function: Callable[..., Result], *arguments: object) -> Result:

@@ -27,6 +27,7 @@ _MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
 
 _loaded: dict[Path, dict[str, Any]] = {}
+_refused: dict[str, str] = {}  # by spec: the cause
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -52,11 +53,18 @@ def detects(kind: type[Policy]) -> bool:
 
 def load(spec: str, base_class: type[T]) -> type[T]:
     """The class that a spec names. This runs a file in this very process."""
+    if spec in _refused:
+        raise SimulatorError(f"plug-in {spec}: {_refused[spec]}")
     found = _given(spec) if classes.is_spec(spec) else _defined(spec)
     if not issubclass(found, base_class):
         name = spec.rpartition(":")[2]
         raise InputError(f"plug-in {spec}: {name} is not a subclass of {base_class.__name__}")
     return found
+
+
+def refuse(spec: str, cause: str) -> None:
+    """Make each later load fail, in this process and its forks."""
+    _refused[spec] = cause
 
 
 def failure(spec: str, exception: BaseException) -> SimulatorError:

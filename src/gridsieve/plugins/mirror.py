@@ -5,10 +5,15 @@ Programs run from it, and so do plug-ins on a machine that lacks the originals.
 
 import os
 import shutil
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
+from gridsieve.system import folders
+
+_BLOCK_BYTES = 1 << 20
 _UNTOUCHED_S = 1_000_000_000  # the date of each copy, by which a write shows
 
 
@@ -65,15 +70,42 @@ def written(mirror: Path) -> Iterator[str]:
                 yield path
 
 
-def hand_back(mirror: Path, path: str, first: bytes | None) -> None:
-    """Put such a file where it was meant to be. ``first`` is what the copy had, if it had it.
+class Given(NamedTuple):
+    """The beginning of a file in the mirror, which the user's own file has too."""
+
+    size: int = 0
+    crc: int = 0
+
+    def extended(self, block: bytes) -> "Given":
+        return Given(self.size + len(block), zlib.crc32(block, self.crc))
+
+
+def hand_back(mirror: Path, path: str, given: Given, is_last: bool) -> Given:
+    """Put such a file where it was meant to be. Until the last time, only if it has just grown.
 
     What was only added is added there too, since another run or host may have done the same.
     """
-    os.makedirs(os.path.dirname(path), exist_ok=True)
     with open(inside(mirror, path), "rb") as made:
-        has_grown = first is not None and made.read(len(first)) == first and os.path.exists(path)
+        found = Given()
+        while block := made.read(min(_BLOCK_BYTES, given.size - found.size)):
+            found = found.extended(block)
+        has_grown = found == given and (os.path.exists(path) or not given.size)
         if not has_grown:
-            made.seek(0)
+            if not is_last:
+                return given
+            found = Given(made.seek(0))
+        os.makedirs(os.path.dirname(path), exist_ok=True)
         with open(path, "ab" if has_grown else "wb") as users:
-            shutil.copyfileobj(made, users)
+            while block := made.read(_BLOCK_BYTES):
+                users.write(block)
+                found = found.extended(block)
+    if found != given:
+        folders.sync_path(Path(path))
+    return found
+
+
+def take_back(mirror: Path, path: str, given: Given) -> None:
+    """Remove a file that was handed back early, if the code that made it has removed it since."""
+    with suppress(OSError):
+        if not os.path.lexists(inside(mirror, path)) and os.path.getsize(path) == given.size:
+            os.unlink(path)

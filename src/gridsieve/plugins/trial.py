@@ -10,7 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from gridsieve.plugins import named, view
+from gridsieve.plugins import claims, named, view
+from gridsieve.plugins.claims import Claim
 from gridsieve.plugins.copy import Copy
 from gridsieve.plugins.loading import load
 from gridsieve.system import kernel
@@ -21,7 +22,9 @@ _ARROWS_READERS = {"pyarrow.parquet", "pyarrow.csv", "pyarrow.feather"}
 
 class Load(NamedTuple):
     survives_a_fork: bool  # it has left no thread, and nothing open whose place forks would share
-    is_exclusive: bool  # it has a lock, for which a second load may wait without end
+    has_pythons_threads: bool
+    locks: set[Claim]  # for which a second load may wait without end
+    claims: set[Claim]  # the locks and addresses that it has taken through Python
     logs: list[str]  # which it has emptied, and keeps open
     modules: dict[str, str]  # the file of each that it has imported, by name
     environment: dict[str, str]  # what it has set
@@ -39,6 +42,7 @@ def begin(copy: Copy | None, seed: int) -> None:
 def observe(spec: str) -> Load:
     files, threads = kernel.open_descriptors(), set(os.listdir("/proc/self/task"))
     modules, environment = set(sys.modules), dict(os.environ)
+    pythons, claimed = threading.active_count(), claims.watch()
     load(spec, object)
     gc.collect()
     opened = kernel.open_descriptors() - files
@@ -47,9 +51,12 @@ def observe(spec: str) -> Load:
     new = {name: one for name, one in list(sys.modules.items()) if name not in modules}
     origins = {name: getattr(one, "__dict__", {}).get("__file__") for name, one in new.items()}
     started = set(os.listdir("/proc/self/task")) - threads
+    locks: set[Claim] = {claims.of_file(one) for one in modes if _is_locked(one)}
     return Load(
         not any(map(_is_shared, opened)) and all(map(_restarts_itself, started)),
-        any(re.search(r"lock:.* WRITE ", _proc(f"fdinfo/{one}").read_text()) for one in modes),
+        threading.active_count() > pythons,
+        locks,
+        {one for one in claimed if one in locks or isinstance(one, claims.Address)},
         [str(_proc(f"fd/{one}").readlink()) for one in emptied],
         {name: file for name, file in origins.items() if isinstance(file, str)},
         dict(os.environ.items() - environment.items()),
@@ -66,6 +73,10 @@ def libraries(found: Load) -> dict[str, str]:
         for name, file in modules
         if not (named.is_users(file) or name.startswith("gridsieve_") or file.startswith(root))
     }
+
+
+def _is_locked(descriptor: int) -> bool:
+    return bool(re.search(r"lock:.* WRITE ", _proc(f"fdinfo/{descriptor}").read_text()))
 
 
 def _is_shared(descriptor: int) -> bool:
