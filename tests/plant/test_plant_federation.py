@@ -47,6 +47,6 @@ def test_each_federate_gets_the_others_values_and_the_federation_ends(shell):
             other.kill()
     assert abs(volts / island.volts - 1) < 0.05
     own = gridsieve.open_run(shell.folder / "o").frame("own_loads")
-    drawn = own.query("power_kw != 0")
+    drawn = own.query("power_kw > 0 or power_kw < 0")
     assert set(zip(drawn.bus, drawn.power_kw.round(3), strict=True)) == {("rig/2", 0.1)}
     assert 50 <= drawn["round"].min() <= 51

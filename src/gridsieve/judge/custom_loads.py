@@ -45,7 +45,7 @@ class CustomLoads(Loads):
             name: bridged(np.where(has_row, np.nan_to_num(kw), kw)) for name, kw in told.items()
         }
         # A plant that returns its loads vouches that any other current is a capacitor's.
-        vouches = bridged(np.where(has_row, ~np.isnan(sum(told.values())), np.nan)).all(axis=1)
+        vouches = bridged(np.where(has_row, ~np.isnan(sum(told.values())), np.nan)) > 0
         self._added = np.sum([*added.values()], axis=0) / grid.smallest_kw
         self._limits = held_to(true, CALM)
         found = limits.flagged(settings, grid, stated, true.share, true.flags)
@@ -104,5 +104,5 @@ def _may_have_moved(
     earlier[PHYSICS + 1 :] = imbalance.drawn[: -PHYSICS - 1]
     was_low, was_high = extremes(earlier, QUIET)
     new = np.maximum(was_low - low, high - was_high)
-    moved = np.where(vouches[:, None], np.fmax(lasting, new), windows.swing(imbalance.drawn, QUIET))
+    moved = np.where(vouches, np.fmax(lasting, new), windows.swing(imbalance.drawn, QUIET))
     return np.asarray((moved > slack).any(axis=1))

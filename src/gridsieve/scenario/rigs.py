@@ -104,7 +104,7 @@ def _check_signals(rig: Rig, island: Island, place: Place) -> None:
         if signal.name in ("line", *_CONTACTS) and signal.to is None:
             raise (place / number / "to").error("missing; name the bus at the line's far end")
         if signal.name in _CONTACTS:
-            if (ends := frozenset((signal.bus, signal.to))) not in unwired:
+            if (ends := frozenset((signal.bus, signal.to or ""))) not in unwired:
                 cause = f"no line without a contact joins {signal.bus!r} and {signal.to!r}"
                 raise (place / number).error(cause)
             unwired.remove(ends)
