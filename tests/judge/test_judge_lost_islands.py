@@ -216,11 +216,24 @@ def take_over(run, *gaps):
     [
         ([(80, 230), (400, 550)], 0),
         ([(80, 281)], 3),
-        ([(10, 160), (200, 350), (400, 550)], 3),  # most of its rounds
+        ([(80, 230), (400, 551)], 3),
     ],
 )
-def test_each_takeover_may_skip_2_s(still, gaps, status):
-    assert take_over(still, *gaps).exit_code == status
+def test_each_takeover_may_skip_2_s_and_all_a_tenth_of_the_rounds(tmp_path, gaps, status):
+    assert take_over(calm(tmp_path / "run", rounds=3000), *gaps).exit_code == status
+
+
+@pytest.mark.parametrize(("back", "status"), [(450, 0), (451, 3)])
+def test_in_a_short_run_all_may_skip_2_s(still, back, status):
+    assert take_over(still, (80, 230), (400, back)).exit_code == status
+
+
+@pytest.mark.parametrize(("last", "status"), [(1000, 0), (1400, 0), (1600, 3)])
+def test_takeovers_must_leave_the_controllers_time_to_agree(tmp_path, last, status):
+    gaps = [(round, round) for round in range(200, last + 1, 200)]
+    verdict = take_over(calm(tmp_path / "run", rounds=1800), *gaps)
+    assert verdict.exit_code == status
+    assert all("left only 0 of its 1800 rounds" in line for line in verdict.inconclusive)
 
 
 @pytest.mark.parametrize(
@@ -250,3 +263,15 @@ def test_and_so_has_a_row_of_a_profile(tmp_path, next_row, status):
     rows = {"rounds": [0, 300, next_row], "values": [1.0, 1.05, 1.0]}
     run = calm(tmp_path / "run", series=[{"drives": "factor", "nodes": ["i/0"], **rows}])
     assert take_over(run, (290, 320)).exit_code == status
+
+
+@pytest.mark.parametrize(("breaks", "status"), [([], 3), ([["i", "safe"]], 1)])
+def test_a_majority_that_is_not_here_may_overrule_a_break_that_the_ledger_lacks(
+    still, breaks, status
+):
+    still.info(unread={"hosts": ["host 1 (h)"], "breaks": breaks})
+    assert still.judge().exit_code == 3
+    still.set("plant", "node == 'i/1' and 500 <= round < 600", voltage=0.8)
+    verdict = still.judge()
+    assert verdict.exit_code == status
+    assert any("safe failed at" in line for line in verdict.inconclusive) == (status == 3)

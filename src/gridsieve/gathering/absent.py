@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.errors import SimulatorError
-from gridsieve.gathering import conclusion, copies, history, shared, sources
+from gridsieve.gathering import conclusion, copies, history, quorum, shared, sources
 from gridsieve.gathering import draft as drafts
 from gridsieve.gathering.conclusion import Conclusion, Outcome, Segments
 from gridsieve.gathering.course import Course, thinned_rows
@@ -113,7 +113,8 @@ def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
     judge, numbers = Follower(folder, planned, workers), [*range(len(planned.islands))]
     disks = found.disks(found.history(planned).scenario.events)
     outcomes = judge.close(numbers, disks, with_records=True)
-    concluded = conclusion.of_outcomes(planned, found.ledger, outcomes)
+    unread = quorum.unread(found.folders, found.ledger, planned)
+    concluded = conclusion.of_outcomes(planned, found.ledger, outcomes, unread)
     _seal(folder, planned, found.outlines.files, found.ledger, concluded, outcomes)
     return concluded
 

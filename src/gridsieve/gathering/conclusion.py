@@ -23,7 +23,7 @@ from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Damaged
 from gridsieve.records.history import with_its_end
-from gridsieve.records.info import RunInfo, saved_info
+from gridsieve.records.info import RunInfo, Unread, saved_info
 from gridsieve.records.payload import Payload
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.model import Scenario
@@ -107,10 +107,13 @@ def logged_outcomes(ledger: Ledger, segments: Segments) -> dict[int, Outcome]:
     return found
 
 
-def of_outcomes(planned: Scenario, ledger: Ledger, outcomes: Mapping[int, Outcome]) -> Conclusion:
+def of_outcomes(
+    planned: Scenario, ledger: Ledger, outcomes: Mapping[int, Outcome], unread: Unread | None = None
+) -> Conclusion:
     own = [outcomes[number] for number in range(len(planned.islands))]
     results: Sequence[IslandResult] = [one.result for one in own]
     info = summed_up(summary.merged(planned, ledger, [one.run for one in own]), results)
+    info.unread = unread
     faults = fault_spans(fault for result in results for fault in result.measured.faults)
     judged = (result.outcome for result in results if result.outcome)
     return Conclusion(merge(Fleet(as_run(planned, ledger, info), info, faults), judged), info)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
-from gridsieve.gathering import absent, copies, shared, tabling
+from gridsieve.gathering import absent, copies, quorum, shared, tabling
 from gridsieve.gathering import draft as drafts
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import record, summed_up
@@ -152,6 +152,7 @@ def _make(
     results, records = record(course, range(len(course.parts)), entries, disks, workers, draft)
     lost = {name: digest for one in results for name, digest in one.lost_stores.items()}
     info = summed_up(course.info, results)
+    info.unread = quorum.unread(found.folders, found.ledger, scenario)
     shared.write(draft, scenario, course.scenario, info, results, records)
     if drafts.holds_less(draft, {*altered, *course.published.digests}, course):
         return None

@@ -55,6 +55,11 @@ _CONTESTED = (
     "Once they answer, or if they are lost for good, `gridsieve gather --hosts LIST` on this "
     "folder gives the verdict. LIST is that of the run"
 )
+_UNREAD_HOSTS = (
+    "the run may have gone on with {}, whose records are not here. `gridsieve gather` reads them "
+    "with --hosts, or from copies of their folders"
+)
+_UNREAD_STORE = "the run may have gone on in its store, which `gridsieve gather --store` reads"
 _GAP = "missing rows or an error"
 _DOUBTS = {
     UNTOLD_LOAD: "a load that is not on record, in a plant's `own_load_a` or a rig's `load`,",
@@ -167,6 +172,9 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(_ABSENT.format(_some(run.absent)))
     if run.contested:
         problems.append(_CONTESTED.format(_some([one.name for one in run.hosts if not one.final])))
+    if run.unread:
+        elsewhere = _some(run.unread.hosts)
+        problems.append(_UNREAD_HOSTS.format(elsewhere) if elsewhere else _UNREAD_STORE)
     ran = {*by_name, *run.absent}
     not_run = [] if damage else [one.name for one in scenario.islands if one.name not in ran]
     if not_run and (outcomes or not problems):
@@ -337,7 +345,8 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
         definite = outcome.definite[promise]
         seen = earliest([*finding.violations, *definite])
         certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
-        finding.violations = [] if damaged else certain
+        may_be_void = run.unread and (outcome.verdict.name, promise) not in run.unread.breaks
+        finding.violations = [] if damaged or may_be_void else certain
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0
@@ -355,7 +364,7 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
 
 def _doubt(failure: Violation, run: RunInfo, *, is_proven: bool) -> str:
     if is_proven:
-        return "only the machine that most hosts are with can decide the run"
+        return "the run may have gone on elsewhere, and made that round void"
     doubt = _way(run) if failure.excuse == SLOW_WAY else _DOUBTS.get(failure.excuse, _GAP)
     return f"{doubt} may explain that"
 

@@ -19,6 +19,9 @@ from gridsieve.records.faults import lost_disk
 from gridsieve.scenario.model import Event
 
 _MOST_AWAY_S = 2.0  # of the grid's time, in each takeover, and in all other outages together
+_MOST_SKIPPED = 0.1  # of an island's rounds, once all its takeovers together pass those 2 s
+_LEAST_SETTLED = 0.1  # likewise: what they must leave of rounds in which agreement is due,
+_MOST_SETTLING = 5 * QUIET  # once they have taken so many
 _NEVER_RAN = "was not simulated, because of a measured fault"
 
 
@@ -96,6 +99,7 @@ def _first_changes(setting: Setting, outage: _Outage) -> Iterator[int]:
 def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:
     end = _due_until(setting)
     found = _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, end)
+    found += _of_restarts(setting, end)
     found += islice(_unsimulated_events(setting, liars, end), 1)
     found += islice(_lost_isolations(setting, liars), 1)
     if (row := unrun_row(setting)) is not None and row < end:
@@ -128,11 +132,26 @@ def _of_a_host(setting: Setting, end: int) -> list[str]:
     outages = [one for one in _outages(setting, setting.timeline.away) if one.rounds.start < end]
     away, round_s = sum(len(one.rounds) for one in outages), case.settings.round_ms / 1000
     others = sum(len(one.rounds) for one in outages if not one.is_takeover)
-    if others * round_s <= _MOST_AWAY_S and away <= max(end - away, QUIET):
+    is_brief = away * round_s <= _MOST_AWAY_S or away <= _MOST_SKIPPED * end
+    if is_brief and others * round_s <= _MOST_AWAY_S and away <= max(end - away, QUIET):
         return []
     return [
         f"{case.island.name} was away for {away * round_s:g} s of the grid's time, so its scenario "
         f"did not run in full: {away} of {end} rounds, the first of them {outages[0].rounds.start}"
+    ]
+
+
+def _of_restarts(setting: Setting, end: int) -> list[str]:
+    """After each takeover, the controllers have time to agree. An epoch may end within it."""
+    name = setting.case.island.name
+    epochs = [one for one in setting.case.run.cell_of(name).epochs if one.first_round < one.until]
+    settled = sum(max(0, min(one.until, end) - one.first_round - QUIET) for one in epochs)
+    settling = end - QUIET - settled if len(epochs) > 1 else 0
+    if settling <= _MOST_SETTLING or settled >= _LEAST_SETTLED * end:
+        return []
+    return [
+        f"{name} was taken over or resumed {len(epochs) - 1} times, which left only {settled} of "
+        f"its {end} rounds in which its controllers had had time to agree"
     ]
 
 

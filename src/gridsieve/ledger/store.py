@@ -56,6 +56,11 @@ class Name(Struct, frozen=True, array_like=True):
             raise Damaged(f"{self} has {size} bytes, which is over the limit of {limit >> 20} MiB")
 
 
+# In place of a host's disk, if the run is kept in its one host's folder, or in a shared store.
+OWN_FOLDER: Final = ""
+SHARED: Final = "shared"
+
+
 class Voter(Struct, frozen=True, array_like=True):
     """One start of a host on one disk."""
 

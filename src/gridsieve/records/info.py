@@ -106,6 +106,13 @@ class HostRecord(msgspec.Struct):
     ran_until: int | None = None  # if it missed the order to stop; its stores may be as of then
 
 
+class Unread(msgspec.Struct):
+    """Where a run that was gathered without its verdict may have gone on, and voided rounds."""
+
+    hosts: list[str]  # none: in its shared store
+    breaks: list[tuple[str, str]]  # each island and promise in the ledger, which any verdict has
+
+
 class Difference(msgspec.Struct):
     """A row of a replay that is not as the live run had it."""
 
@@ -177,6 +184,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     voided: list[Broken] = []  # announced, in rounds that no log here has
     every_event: bool = False  # whatever is gone, a whole log has each event that was obeyed
     contested: bool = False  # in older releases, another host may have given a verdict
+    unread: Unread | None = None
     hosts: list[HostRecord] = []
     replay: Replay | None = None  # then all that was measured above is the live run's
 

@@ -35,6 +35,7 @@ KEY_SEED = "keys.seed"  # until the logs have it, at the run's end
 INJECTED = "injected.hex"  # of an older release
 SPOOL, REGISTERS, LABEL = "spool", "registers.db", "label.json"  # see engine.cluster
 OWN_TABLES = "tables"  # that a host makes for the run folder, until that has them
+READ = "read.json"  # the disks that ``gather`` has read of a run without a verdict
 GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early", "[0-9]*/[0-9]*.crashed"
 # What a run keeps in records:
@@ -47,6 +48,7 @@ _KEPT = (
     OUTPUTS,
     TABLED,
     GIVEN,
+    READ,
     f"{OWN_TABLES}/*/*",
     f"{OWN_TABLES}/state/*/*/store",
     "ledger",

@@ -62,3 +62,34 @@ def test_once_a_majority_has_decided_a_host_that_wakes_up_changes_nothing(hosts,
         assert "a whim" not in host.text and not (host.out / "summary.json").exists()
     for host in [part(index, 3, verb=["gather"]) for index in range(3)]:
         host.ends(0)
+
+
+# The ledger gets neither the island's end, nor anything after it.
+DIES_AT_THE_END = """
+import os, signal
+from gridsieve.engine.live.judging import LocalJudge
+LocalJudge.outcomes = lambda *_: os.killpg(0, signal.SIGKILL)
+"""
+
+
+def test_gather_says_held_only_if_the_run_cannot_have_gone_on(part, start, write, patched):
+    write(scenario(20))
+    hosts = [part(index, 3, env=patched(DIES_AT_THE_END)) for index in range(3)]
+    hosts[0].ends(-signal.SIGKILL)
+    for host in hosts[1:]:
+        host.signal_all(signal.SIGKILL)
+        host.ends(-signal.SIGKILL)
+    (alone := start("host0", verb=["gather"])).ends(3)
+    (reason,) = alone.reasons
+    assert "may have gone on with host 1 (127.0.0.2), host 2 (127.0.0.3), whose" in reason
+    start("host0", "host2", verb=["gather"]).ends(0)
+    start("host0", verb=["gather"]).ends(0)
+
+
+def test_nor_in_its_store(start, write, patched):
+    write(scenario(20))
+    (run := start("out", "--store", "store", env=patched(DIES_AT_THE_END))).ends(-signal.SIGKILL)
+    start("out", "--no-tables", verb=["gather"]).ends(3)
+    (reason,) = run.reasons
+    assert "may have gone on in its store" in reason
+    start("out", "--store", "store", verb=["gather"]).ends(0)

@@ -1,14 +1,17 @@
 """The live page, on a real run: in a browser, and from clients that must be turned away."""
 
 import json
+import signal
 import socket
 from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
+import psutil
 import pytest
 from machine_share import LOOPBACKS, free_port
 from playwright.sync_api import expect
+from processes import alive
 
 import gridsieve
 
@@ -107,8 +110,10 @@ def test_an_island_of_another_host_is_drawn_though_its_log_stays_there(
             said = shell("explain", "r", "i-1/2", expect=3).stdout
             assert "The proof was redone" in said and "by 0 of" not in said
         finally:
-            process.terminate()  # a kill would leave the other hosts running
+            family = psutil.Process(process.pid).children(recursive=True)
+            process.send_signal(signal.SIGINT)  # after any other, the other hosts would run on
             process.wait(60)
+    assert not alive(psutil.wait_procs(family, 5)[1])
 
 
 def test_an_injection_names_the_hosts_that_did_not_answer(shell, monkeypatch):

@@ -16,18 +16,28 @@ from msgspec import msgpack
 
 from gridsieve.engine.cluster import parts
 from gridsieve.engine.cluster.contacts import YES, Contacts, host_key, words
-from gridsieve.engine.cluster.holdings import AT_WORK, FILE, FILES, PEEK, REGISTERS, RUN, Holdings
+from gridsieve.engine.cluster.holdings import (
+    AT_WORK,
+    DISK,
+    FILE,
+    FILES,
+    PEEK,
+    REGISTERS,
+    RUN,
+    Holdings,
+)
 from gridsieve.engine.cluster.hosts import START_S, Hosts
 from gridsieve.engine.cluster.loop import Loop, each
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
 from gridsieve.engine.cluster.stores import shared_store
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.gathering import quorum
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import read_segment
 from gridsieve.ledger.member import read
 from gridsieve.ledger.salvage import Held, Salvage
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Damaged, Name, Store
+from gridsieve.ledger.store import SHARED, Damaged, Name, Store
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mirror import Mirror, read_ledger
@@ -48,11 +58,12 @@ class Found(NamedTuple):
     loop: Loop
     store: Store
     ledger: Ledger
+    disks: list[str]  # that it is read from
 
     @classmethod
-    def read(cls, loop: Loop, store: Store, known: Ledger) -> "Found":
+    def read(cls, loop: Loop, store: Store, known: Ledger, disks: list[str]) -> "Found":
         loop.run(read(store, known))
-        return cls(loop, store, known)
+        return cls(loop, store, known, disks)
 
     def segment(self, writer: str, number: int) -> Segment:
         return self.loop.run(read_segment(self.store, Name(writer, number)))
@@ -65,13 +76,15 @@ class Found(NamedTuple):
             self.loop.run(Mirror(folder, self.store).fetch_spans(self.ledger, islands, beside))
         except (OSError, Damaged) as error:
             note(f"not all logs could be fetched: {error}")
+        else:
+            quorum.note(folder, self.ledger, self.disks, beside)
 
 
 @contextmanager
 def in_store(place: str, run: str) -> Iterator[Found]:
     with closing(Loop()) as loop:
         try:
-            found = Found.read(loop, shared_store(place), Ledger())
+            found = Found.read(loop, shared_store(place), Ledger(), [SHARED])
         except OSError as error:
             raise SimulatorError(f"{place} cannot be used: {error}") from None
         if not found.ledger.entries:
@@ -91,7 +104,8 @@ def in_folders(places: Sequence[Path]) -> Iterator[Found | None]:
     with ExitStack() as exits:
         disks = [exits.enter_context(closing(Holdings(place))) for place in places]
         store = Salvage([partial(disk.peek, ledger.start.author) for disk in disks])
-        yield Found.read(exits.enter_context(closing(Loop())), store, ledger)
+        loop = exits.enter_context(closing(Loop()))
+        yield Found.read(loop, store, ledger, [one.disk for one in disks])
 
 
 @contextmanager
@@ -113,7 +127,7 @@ def on_hosts(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
         having = [index for index, theirs in runs.items() if theirs == run]
         ledger = Ledger()
         store = Salvage([partial(_peek, contacts, index, ledger) for index in having])
-        found = Found.read(loop, store, ledger)
+        found = Found.read(loop, store, ledger, [])
         for index in having if not ledger.entries else ():
             try:
                 if index != hosts.here:
@@ -126,6 +140,9 @@ def on_hosts(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
                 time.sleep(5 * _LOOK_S)
                 loop.run(read(store, found.ledger))
             loop.run(read(store, found.ledger))
+        for index in having:  # last, so that no host counts which has gone meanwhile
+            with suppress(OSError):
+                found.disks.append(loop.run(contacts.call(index, Call(DISK, b""))).decode())
         yield found if found.ledger.entries else None
 
 

@@ -20,7 +20,7 @@ from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import names
 
 SPOOL, REGISTERS = Path(FOLDER, names.SPOOL), Path(FOLDER, names.REGISTERS)  # in a host's folder
-RUN, PEEK, FILES, FILE = "run", "peek", "files", "file"  # topics
+RUN, DISK, PEEK, FILES, FILE = "run", "disk", "peek", "files", "file"  # topics
 AT_WORK = "at work"  # and one that only a host in a run serves: whether that run gets further
 COPIED = f"{FOLDER}/*", "state/*/*/store"
 _PIECE_BYTES = 8 << 20
@@ -33,6 +33,11 @@ class Holdings:
         if disk is None and (folder / REGISTERS).is_file():
             with suppress(OSError):  # it is damaged, and other hosts have copies
                 self._disk = SqliteDisk(folder / REGISTERS, read_only=True)
+
+    @property
+    def disk(self) -> str:
+        """The id of the one with its votes; empty if that cannot be read."""
+        return self._disk.id if self._disk else ""
 
     def close(self) -> None:
         if self._disk is not None:
@@ -50,6 +55,9 @@ class Holdings:
         async def tell_run(_: bytes) -> bytes:
             return (await asyncio.to_thread(parts.run_in, self._folder)).encode()
 
+        async def tell_disk(_: bytes) -> bytes:
+            return self.disk.encode()
+
         async def peek(body: bytes) -> bytes:
             return msgpack.encode(await self.peek(*msgpack.decode(body, type=tuple[str, Name])))
 
@@ -57,7 +65,7 @@ class Holdings:
             name, offset = msgpack.decode(body, type=tuple[str, int])
             return await asyncio.to_thread(self._read, name, offset)
 
-        return {RUN: tell_run, PEEK: peek, FILES: self._list, FILE: read}
+        return {RUN: tell_run, DISK: tell_disk, PEEK: peek, FILES: self._list, FILE: read}
 
     async def _list(self, _: bytes) -> bytes:
         return msgpack.encode(await asyncio.to_thread(self._files))

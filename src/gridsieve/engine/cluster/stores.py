@@ -17,7 +17,7 @@ from gridsieve.ledger.folder import FolderSpool, FolderStore
 from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Spool
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Name, Store, Voter
+from gridsieve.ledger.store import OWN_FOLDER, SHARED, Name, Store, Voter
 from gridsieve.records.mirror import Mirror
 
 _REPAIR_S = 1.0
@@ -74,7 +74,8 @@ async def open_store(
     ledger: Ledger,
     contacts: Contacts,
 ) -> Opened:
-    me = Voter(host_key(hosts.here), "", os.urandom(8).hex())
+    kept_in = OWN_FOLDER if hosts.store is None else SHARED
+    me = Voter(host_key(hosts.here), kept_in, os.urandom(8).hex())
     if hosts.store is not None:
         shared = Mirror(folder, shared_store(hosts.store))
         return Opened(shared, FolderSpool(folder / SPOOL), me, hosts.store)
