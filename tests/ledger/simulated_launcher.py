@@ -75,6 +75,7 @@ class Launcher:
         self.is_leaving = False
         self.cuts = []  # of its own segments: the number, time and size, and each island's steps
         self._shown = 0
+        self._cramped = {}  # by island and epoch
 
     async def run(self):
         work = [self._step_on(), self._take_on(), self._conclude()]
@@ -103,7 +104,19 @@ class Launcher:
             for island, duty in self.member.duties().items():
                 if island not in self.running or self.running[island].epoch != duty.epoch:
                     with suppress(OSError, SimulatorError):
-                        await self._restore(island, duty)
+                        if not await self._declines(island, duty.epoch):
+                            await self._restore(island, duty)
+            for island in sorted(self.member.ledger.writers[self.member.id].helps):
+                with suppress(OSError, SimulatorError):
+                    await self._declines(island, self.member.ledger.islands[island].epoch)
+
+    async def _declines(self, island, epoch):
+        """It may lack the room. After a lost answer it must not begin: its entry may yet come."""
+        if (island, epoch) not in self._cramped:
+            self._cramped[island, epoch] = self.world.is_cramped()
+        if self._cramped[island, epoch]:
+            self._cramped[island, epoch] = await self.member.decline({island: epoch})
+        return self._cramped[island, epoch]
 
     async def _restore(self, island, duty):
         base, stores = duty.base, self.process.disk.stores

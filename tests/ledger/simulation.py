@@ -59,6 +59,8 @@ class World:
         self.breaking = draw.choice(
             [0.0, 0.03, 0.03, 0.2]
         )  # the chance that a round breaks a promise
+        self._room = random.Random(f"room {seed}")
+        self.cramping = self._room.choice([0.0, 0.0, 0.3])
         self.audit, self.values = Audit(self), {}
         self.disks = {host: Disk(self.new_id()) for host in self.hosts}
         self.processes, self.starts, self.launchers, self.stores = {}, {}, {}, {}
@@ -69,6 +71,10 @@ class World:
 
     def new_id(self):
         return f"{self.random.getrandbits(64):016x}"
+
+    def is_cramped(self):
+        """Whether a host lacks the room for an island that it is given."""
+        return self._room.random() < self.cramping
 
     def fail(self, error):
         self.failure = self.failure or error

@@ -16,8 +16,10 @@ from virtual_time import now
 from gridsieve.errors import InputError
 from gridsieve.ledger import entries, placement
 from gridsieve.ledger.entries import (
+    Abandon,
     Break,
     ChangeVoters,
+    Decline,
     End,
     Fence,
     Join,
@@ -82,6 +84,8 @@ def controllers(ledger):
         (Release(A, 3, reached(9) * 2), "each once"),
         (Release(A, 3, reached(9, checkpoint=3)), "do not count"),
         (Fence(B, A, 3, reached(2, first_round=4)), "count twice"),
+        (Decline(A, [0]), "and others"),
+        (Abandon(B, [0]), "does not own"),
         (Fence(B, D, 0, []), "no such writer"),
         (Strand(B, D), "no such writer"),
         (ChangeVoters(A, []), "fewer"),
@@ -98,6 +102,18 @@ def test_an_entry_that_cannot_follow_is_refused_and_changes_nothing(entry, words
     with pytest.raises(Refused, match=words):
         ledger.apply(entry)
     assert repr(vars(ledger)) == before
+
+
+def test_islands_pass_over_a_host_that_is_full_until_it_has_ended_one():
+    ledger = ledger_of([4, 4, 4], [10, 10, 10])
+    ledger.apply(Fence(A, C, 0, []))
+    for full in A, B:
+        ledger.apply(Takeover(A, placement.place(ledger)))
+        assert ledger.islands[2].owner == full
+        ledger.apply(Decline(full, [2]))
+    assert not placement.place(ledger) and not ledger.is_over()
+    ledger.apply(End(B, 1, reached(9, island=1)))
+    assert placement.place(ledger) == [Placement(2, B)]
 
 
 def test_only_the_segments_and_rounds_that_entries_name_count():

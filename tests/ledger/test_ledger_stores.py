@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import sqlite3
 from collections import defaultdict
 from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmanager
@@ -17,6 +18,7 @@ import pytest
 from real_stores import SECRET, SERIES, locate, opened, with_a_log
 
 from gridsieve.errors import InputError
+from gridsieve.ledger import bucket
 from gridsieve.ledger.bucket import BucketStore
 from gridsieve.ledger.disk import SqliteDisk
 from gridsieve.ledger.folder import FolderStore
@@ -335,6 +337,18 @@ def test_a_bucket_that_is_missing_or_out_of_reach_is_named(minio, point_s3_at, n
         point_s3_at(address)
         with pytest.raises(OSError, match=f"s3://absent/one: .*{words}"):
             asyncio.run(BucketStore("s3://absent/one").create(FIRST, b"value"))
+
+
+def test_a_write_that_hangs_is_given_up_before_its_host_is_fenced(point_s3_at, monkeypatch):
+    monkeypatch.setattr(bucket, "_WRITE_S", 0.2)
+
+    async def write():
+        with socket.create_server(("127.0.0.1", 0)) as deaf:
+            point_s3_at(f"127.0.0.1:{deaf.getsockname()[1]}")
+            await BucketStore("s3://runs").create(FIRST, b"value")
+
+    with pytest.raises(ConnectionError, match="no answer in"):
+        asyncio.run(write())
 
 
 @pytest.mark.parametrize("url", ["s3://", "runs/one", "s3://key:secret@runs/one", "s3://runs/a//b"])

@@ -16,6 +16,7 @@ except ImportError:
     raise InputError("a store in S3 needs obstore. Install gridsieve[s3]") from None
 
 _SERVERS_WORDS = re.compile(r"<Message>([^<]{1,200})</Message>")
+_WRITE_S, _WRITE_BYTES = 6.0, 1 << 20  # a write may take so long, and again for so many bytes
 
 
 class BucketStore(Store):
@@ -32,7 +33,12 @@ class BucketStore(Store):
 
     async def create(self, name: Name, value: bytes) -> bytes:
         name.check_size(len(value))
-        return await asyncio.to_thread(self._create, name, value)
+        # The client would wait for 30 s, and by then this host is fenced. It has one limit for all.
+        limit_s = _WRITE_S * (1 + len(value) / _WRITE_BYTES)
+        try:
+            return await asyncio.wait_for(asyncio.to_thread(self._create, name, value), limit_s)
+        except TimeoutError:
+            raise ConnectionError(f"{self._url}: no answer in {limit_s:.0f} s") from None
 
     async def get(self, name: Name) -> bytes | None:
         return await asyncio.to_thread(self._get, name)

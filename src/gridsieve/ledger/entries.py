@@ -104,6 +104,18 @@ class End(_Entry, frozen=True):
     reached: list[Progress]
 
 
+class Decline(_Entry, frozen=True):
+    """The author has no room to own or help with these islands, beside those that it runs."""
+
+    islands: list[Count]
+
+
+class Abandon(_Entry, frozen=True):
+    """The store has lost what these islands go on from. The verdict need not wait for them."""
+
+    islands: list[Count]
+
+
 class Fence(_Entry, frozen=True):
     """The writer's log has its tombstone at ``end``. One that leaves enters this itself.
 
@@ -146,6 +158,8 @@ Entry = (
     | Break
     | Release
     | End
+    | Decline
+    | Abandon
     | Fence
     | Strand
     | Note

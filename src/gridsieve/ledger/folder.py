@@ -79,6 +79,9 @@ class FolderStore(Store):
         """Only its first name makes a folder, so a store that was unmounted is not begun again."""
         if make and name == Name(LEDGER, 0):
             folders.make(self._root)
+        if not self._anchored:  # else NFS remembers for a minute that the root was absent
+            with suppress(OSError):
+                os.close(os.open(self._root.parent, os.O_RDONLY | os.O_DIRECTORY))
         is_first = name.number == 0, name.number % _PER_FOLDER == 0
         path = self._root.joinpath(*_parts(name), str(name.number))
         with ExitStack() as exits:

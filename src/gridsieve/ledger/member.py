@@ -6,7 +6,7 @@ answer was lost is simply taken again.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
@@ -17,8 +17,10 @@ from msgspec.structs import replace
 from gridsieve.errors import Superseded
 from gridsieve.ledger import placement
 from gridsieve.ledger.entries import (
+    Abandon,
     Break,
     ChangeVoters,
+    Decline,
     End,
     Entry,
     Fence,
@@ -177,6 +179,23 @@ class Member:
 
         await self._append_own(next_entry)
 
+    async def decline(self, epochs: Mapping[int, int]) -> bool:
+        """These epochs, of which it has logged nothing. False if it has no other islands."""
+
+        def next_entry() -> Decline | None:
+            islands = self._current(epochs)
+            return Decline(self.id, islands) if 0 < len(islands) < len(self._writer.runs) else None
+
+        self._has_relieved = True
+        await self._append_own(next_entry)
+        return not self._current(epochs)
+
+    async def abandon(self, epochs: Mapping[int, int]) -> None:
+        def next_entry() -> Abandon | None:
+            return Abandon(self.id, islands) if (islands := self._current(epochs)) else None
+
+        await self._append_own(next_entry)
+
     async def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         """Returns the run's one verdict, which may be another host's.
 
@@ -199,6 +218,11 @@ class Member:
     @property
     def _writer(self) -> Writer:
         return self.ledger.writers[self.id]
+
+    def _current(self, epochs: Mapping[int, int]) -> list[int]:
+        """The islands that this writer still runs in these epochs."""
+        islands = self.ledger.islands
+        return [at for at in sorted(self._writer.runs) if islands[at].epoch == epochs.get(at)]
 
     async def _survey(self) -> None:
         """Read what earlier starts have left. A damaged segment is as if the power had failed."""
@@ -319,8 +343,8 @@ class Member:
                 return ChangeVoters(author, wanted)
         self._has_company = self._has_company or self._have_all_come()
         if ledger.vacant:
-            if self._has_company:
-                return Takeover(author, placement.place(ledger))
+            if self._has_company and (placements := placement.place(ledger)):
+                return Takeover(author, placements)
         elif not self._has_relieved and len(ledger.on_host(self.me.host)) == 1:
             own = self._writer
             if moves := placement.reinforce(ledger, own) or placement.relieve(ledger, own):

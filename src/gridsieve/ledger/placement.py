@@ -40,8 +40,10 @@ class _Loads:
 
 
 def place(ledger: Ledger) -> list[Placement]:
-    """Owners for the vacant islands, the largest first."""
+    """Owners for the vacant islands, the largest first. None while all hosts are full."""
     loads, crews, placements = _Loads.read(ledger), _crews(ledger), []
+    if not any(crews):
+        return []
     plants = {writer.id: len(writer.owns) for writer in ledger.live()}
     for island in sorted(ledger.vacant, key=lambda one: (-ledger.islands[one].size, one)):
         size = ledger.islands[island].size
@@ -100,6 +102,6 @@ def reinforce(ledger: Ledger, newcomer: Writer) -> list[Placement]:
 
 def _crews(ledger: Ledger) -> list[list[str]]:
     """Groups of at least ``spread`` hosts, so that a host's peers do not grow with the fleet."""
-    writers = [writer.id for writer in ledger.live() if ledger.heir(writer) is None]
+    writers = [one.id for one in ledger.live() if ledger.heir(one) is None and not one.is_full]
     count = max(1, len(writers) // ledger.start.spread)
     return [writers[first::count] for first in range(count)]

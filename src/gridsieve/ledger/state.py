@@ -8,8 +8,10 @@ from typing import NamedTuple
 
 from gridsieve.errors import InputError
 from gridsieve.ledger.entries import (
+    Abandon,
     Break,
     ChangeVoters,
+    Decline,
     End,
     Entry,
     Fence,
@@ -62,6 +64,11 @@ class Island:
     orders: list[Order] = field(default_factory=list)
     breaks: dict[str, Break] = field(default_factory=dict)  # by promise
     ended: bool = False  # at the verdict, one that has not is lost with its owner's log
+    abandoned: bool = False
+
+    @property
+    def is_over(self) -> bool:
+        return self.ended or self.abandoned
 
     def gaps(self) -> list[range]:
         """The rounds without rows, where a host went on from stores that were ahead of its log."""
@@ -78,6 +85,22 @@ class Writer:
     end: int | None = None  # the number of its tombstone, once it is fenced
     owns: set[int] = field(default_factory=set)
     helps: set[int] = field(default_factory=set)
+    full_with: set[int] = field(default_factory=set)  # the islands that it ran when it declined any
+
+    @property
+    def runs(self) -> set[int]:
+        return self.owns | self.helps
+
+    @property
+    def is_full(self) -> bool:
+        """Until it has given up one of those."""
+        return bool(self.full_with)
+
+    def give_up(self, island: int) -> None:
+        self.owns.discard(island)
+        self.helps.discard(island)
+        if island in self.full_with:
+            self.full_with = set()
 
     @property
     def id(self) -> str:
@@ -183,6 +206,12 @@ class Ledger:
                 for progress in entry.reached:
                     self.islands[progress.island].ended = isinstance(entry, End)
                     self._close(progress.island, Span(entry.author, entry.end, progress))
+            case Decline():
+                self._decline(self.writers[entry.author], entry.islands)
+            case Abandon():
+                for number in entry.islands:
+                    self.islands[number].abandoned = True
+                    self._close(number, None)
             case Fence():
                 self._fence(self.writers[entry.writer], entry)
             case Strand():
@@ -239,6 +268,12 @@ class Ledger:
                 return "that promise has been broken before"
             case Release() | End():
                 return self._unless_closing(entry)
+            case Decline() if not self.writers[entry.author].runs > {*entry.islands}:
+                return "its author must run those islands, and others"
+            case Abandon() if not self.writers[entry.author].owns >= {*entry.islands}:
+                return "its author does not own those islands"
+            case Decline() | Abandon():
+                return self._unless_running(entry.islands)
             case Fence() | Strand() if entry.writer not in self.writers:
                 return "there is no such writer"
             case Fence() if self.writers[entry.writer].end is not None:
@@ -257,7 +292,7 @@ class Ledger:
     def _unless_running(self, islands: list[int]) -> str | None:
         if not islands or len(set(islands)) < len(islands) or max(islands) >= len(self.islands):
             return "it must name one or more of the run's islands, each once"
-        if ended := [island for island in islands if self.islands[island].ended]:
+        if ended := [island for island in islands if self.islands[island].is_over]:
             return f"island {ended[0]} has ended"
         return None
 
@@ -296,19 +331,28 @@ class Ledger:
     def _close(self, number: int, span: Span | None) -> None:
         island = self.islands[number]
         assert island.owner is not None
-        self.writers[island.owner].owns.remove(number)
-        for helper in island.helpers:
-            self.writers[helper].helps.discard(number)
+        for id in island.owner, *island.helpers:
+            self.writers[id].give_up(number)
         successor = island.successor
         island.owner, island.helpers, island.successor = None, [], None
         if span is not None:
             island.spans.append(span)
-        if island.ended:
+        if island.is_over:
             return
         if successor is not None and self.is_live(successor.owner):
             self._place(successor)
         else:
             self.vacant.add(number)
+
+    def _decline(self, writer: Writer, islands: list[int]) -> None:
+        """The owner of an island that loses a helper releases it, for another crew."""
+        for number in islands:
+            if number in writer.owns:
+                self._close(number, None)
+            else:
+                self.islands[number].helpers.remove(writer.id)
+                writer.give_up(number)
+        writer.full_with = writer.runs
 
     def _fence(self, writer: Writer, entry: Fence) -> None:
         """Its heir gets its islands, since their stores may be on that host's disk."""

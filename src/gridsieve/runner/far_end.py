@@ -25,6 +25,7 @@ def main() -> None:
     with open(0, "rb", closefd=False) as told:
         config: RemoteConfig = pickle.load(told)  # from whoever may run any command here
         config.hosts = replace(config.hosts, index=pickle.load(told))
+    os.environ.update(config.environment)
     seats: list[Seat] = []
 
     def end_with_input() -> None:

@@ -5,7 +5,8 @@ import shutil
 import signal
 
 import pytest
-from live_rigs import hijack, scenario
+from live_rigs import NAMES, hijack, scenario
+from machine_share import free_port
 from s3_server import SECRET_KEY
 
 pytestmark = pytest.mark.serial
@@ -54,3 +55,15 @@ def test_the_store_of_another_run_is_refused_and_leaves_no_folder(start, write, 
         second.ends(2)
         assert words in second.text and not second.out.exists()
     assert sorted(tmp_path.glob("store/**/*")) == before
+
+
+def test_parts_that_ssh_starts_get_host_0s_keys_to_the_bucket(
+    start, write, tmp_path, minio, point_s3_at
+):
+    write(scenario(10, islands=2))
+    point_s3_at(minio)
+    (tmp_path / "ssh.sh").write_text(
+        'for far; do :; done; AWS_SECRET_ACCESS_KEY=wrong sh -c "$far"'
+    )
+    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--ssh", "sh ssh.sh"
+    start("out", *hosts, "--store", f"s3://runs/{os.urandom(4).hex()}", "--wait", 20).ends(0)

@@ -191,8 +191,10 @@ from gridsieve.engine.live.judging import LocalJudge
 judged, entered = Event(), Event()
 def order(*given, order=Injector._order):
     judged.wait()
-    order(*given)
-    entered.set()
+    try:
+        order(*given)
+    finally:
+        entered.set()
 def outcomes(*given, outcomes=LocalJudge.outcomes):
     found = outcomes(*given)
     judged.set()
@@ -202,7 +204,6 @@ Injector._order, LocalJudge.outcomes = order, outcomes
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stays in the ledger")
 def test_an_event_whose_sync_outlasts_the_run_is_not_told_and_in_no_verdict(start, write, patched):
     write(scenario(200))
     run = start("out", "--feed", "out/feed.jsonl", env=patched(LAST_MINUTE))
@@ -212,12 +213,11 @@ def test_an_event_whose_sync_outlasts_the_run_is_not_told_and_in_no_verdict(star
     except InputError as error:
         said = error
     assert "too late for the last round" in str(said)
-    run.ends(0, 3)
+    run.ends(0)
     assert "(injected)" not in run.text and "trip" not in (run.out / "feed.jsonl").read_text()
     assert not run.rows("events")
-    assert gridsieve.open_run(run.out).verdict.inconclusive == run.summary["inconclusive"]
-    if run.summary["inconclusive"]:
-        pytest.fail("the verdict misses an event that was refused")
+    again = gridsieve.open_run(run.out)
+    assert again.verdict.status == "held" and not again.scenario.events
 
 
 # No cell takes an order while this file exists.

@@ -3,8 +3,10 @@
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
+from gather_rigs import flip
 from live_rigs import ENDLESS, hijack, scenario, wait_for
 
 from gridsieve.engine.live import operator
@@ -217,3 +219,54 @@ def test_the_host_that_steps_in_may_die_too(part, write, shell, patched, code):
     first.ends(-signal.SIGKILL)
     second.ends(0)
     require_whole(second, shell, 3)
+
+
+ROOM_FOR_ONE_CELL = """
+import threading
+from gridsieve.engine.live.part import Part
+from gridsieve.errors import InputError
+def check_limits(self, *given):
+    if sum(thread.name == "cell" for thread in threading.enumerate()) > 1:
+        raise InputError("no memory is left")
+Part.check_limits = check_limits
+"""
+
+
+def test_a_survivor_without_room_runs_its_own_islands_first(part, write, patched):
+    write(scenario(150, islands=2))
+    first, second = (part(index, 2, *STORE, env=patched(ROOM_FOR_ONE_CELL)) for index in range(2))
+    second.logs(10, island=1)
+    second.signal_all(signal.SIGTERM)
+    first.ends(0)
+    assert "isle-1 must go elsewhere, or wait for room here: no memory is left" in first.text
+    assert restarted(first, 2) == [1] and len(first.rows("plant")) == 8 * 150
+
+
+def test_an_island_whose_checkpoint_is_lost_costs_no_other_its_verdict(part, write, tmp_path):
+    write(scenario(150, islands=2))
+    first, second = (part(index, 2, *STORE, "--wait", 3) for index in range(2))
+    second.logs(30, island=1)
+    second.signal_all(signal.SIGSTOP)
+    writer = read_ledger(first.out).islands[1].owner
+    *earlier, _ = sorted(filter(Path.is_file, tmp_path.glob(f"store/{writer}/**/[0-9]*")))
+    for path in earlier:
+        flip(path, 10)
+    first.ends(3)
+    assert "isle-1 cannot go on" in first.text
+    assert first.manifest["rounds_run"] == 150 and [*first.manifest["island_rounds"]] == ["isle-1"]
+    assert first.reasons and all("isle-0" not in reason for reason in first.reasons)
+
+
+def test_no_round_runs_before_its_cells_checkpoint_is_synced(start, write, patched, tmp_path):
+    write(scenario(20))
+    (tmp_path / "mine.py").write_text(TELLS_ITS_ROUND)
+    (tmp_path / "hung").touch()
+    run = start("out", "--policy", "mine.py:Mine", env=patched(LOG_HANGS))
+    wait_for(lambda: (run.out / "keys.json").exists())  # which is written just before it
+    for path in tmp_path.glob("round-*"):  # of the warm-up
+        path.unlink()
+    time.sleep(1)
+    early = list(tmp_path.glob("round-*"))
+    (tmp_path / "hung").unlink()
+    run.ends(0)
+    assert not early and (tmp_path / "round-19").exists()

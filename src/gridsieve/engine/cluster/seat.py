@@ -209,9 +209,8 @@ class Seat:
         """Before it leaves. If this host was to begin the run, no host does."""
         if not (self.alone or self.has_run or self.is_refused) and self._is_founder():
             why = str(error).encode(errors="replace")
-            note = self.member.note(_REFUSAL, lambda now: None if _REFUSAL in now.notes else why)
             with suppress(OSError):
-                self.loop.run(note)
+                self.note(_REFUSAL, lambda now: None if _REFUSAL in now.notes else why)
                 self.loop.run(self._parting.announce())
 
     def stand_by(self) -> int | None:
@@ -272,6 +271,15 @@ class Seat:
             return self.loop.run(self.member.order(id, make))
         except OSError as error:
             raise ConnectionError(self._on_loop(self.contacts.explain, error)) from None
+
+    def note(self, topic: str, make: Callable[[Ledger], bytes | None]) -> None:
+        self.loop.run(self.member.note(topic, make))
+
+    def decline(self, epochs: dict[int, int]) -> bool:
+        return self.loop.run(self.member.decline(epochs))
+
+    def abandon(self, epochs: dict[int, int]) -> None:
+        self.loop.run(self.member.abandon(epochs))
 
     @contextmanager
     def starting_plug_ins(self) -> Iterator[None]:
@@ -336,6 +344,8 @@ class Seat:
                 try:
                     await self.store.fetch_spans(self._ledger, islands)
                     return None
+                except Damaged as error:
+                    return str(error)
                 except OSError as error:
                     if self._patience() > since + 2 * self.silence_s:
                         return self.contacts.explain(error)

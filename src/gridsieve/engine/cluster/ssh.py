@@ -1,7 +1,8 @@
 """Start the other hosts' parts from host 0, through ssh.
 
-The scenario and the secret travel on standard input, so neither shows in a command line. Until it
-has joined, a part ends when that pipe closes. From then on it needs host 0 no more than any other.
+The scenario, the secret and a bucket's keys travel on standard input, and so in no command line.
+Until it has joined, a part ends when that pipe closes. From then on it needs host 0 no more than
+any other.
 """
 
 import os
@@ -54,6 +55,7 @@ class RemoteConfig(msgspec.Struct):
     run: str = ""  # whose log to offer, if host 0 knows
     folder: Path = msgspec.field(default_factory=Path.cwd)  # host 0's, for the user's code
     code: bytes | None = None  # its copy of the user's files
+    environment: dict[str, str] = {}
 
 
 class _Remote:
@@ -154,7 +156,10 @@ class Remotes:
         hosts = self._config.hosts
         data = hosts.data and hosts.data.absolute()
         theirs = replace(hosts, bind=None, secret_file=None, data=data)
-        return pickle.dumps(msgspec.structs.replace(self._config, hosts=theirs))
+        config = msgspec.structs.replace(self._config, hosts=theirs)
+        if hosts.store and hosts.store.startswith("s3://"):
+            config.environment = {k: v for k, v in os.environ.items() if k.startswith("AWS_")}
+        return pickle.dumps(config)
 
     def tend(self, *, is_calling_roll: bool) -> None:
         """A part that fails is started again, unless the run has yet to begin: it then ends that.

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 from queue import SimpleQueue
@@ -22,10 +22,11 @@ from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.outbox import Outbox, Piece
+from gridsieve.engine.live.part_thread import LOOK_S, PartThread
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder
 from gridsieve.engine.live.shares import Charter
 from gridsieve.engine.live.startup import Dismissed, Startup
-from gridsieve.engine.live.supervision import TICK_S, Supervision
+from gridsieve.engine.live.supervision import Supervision
 from gridsieve.errors import MachineError, SimulatorError, Superseded
 from gridsieve.ledger.log import Breach, Report
 from gridsieve.ledger.member import Duty
@@ -38,45 +39,45 @@ from gridsieve.runfolder import key_seed
 
 State = Literal["running", "stopped", "ended"]
 
-_LOOK_S = 0.005
 _LAST_RECORDS_S = 2.0  # for which a host that leaves waits for its helpers
 _COPIES = 2  # of its own records, that a host of several is to have room for
 
 
-class Cell(Thread):
-    """Runs from the islands' restoring until the ledger has their end, or their next epoch.
-
-    Its processes die with this thread. An ``error`` ends this host's part in the run. Whatever else
-    ends that, the launcher finds it, and tells the cell that it ``is_leaving``.
-    """
+class Cell(PartThread):
+    """Runs from the islands' restoring until the ledger has their end, or their next epoch."""
 
     def __init__(self, host: Host, outbox: Outbox, duties: dict[int, Duty]) -> None:
-        super().__init__(name="cell", daemon=True)
+        super().__init__(host, "cell")
         self.duties = duties
-        self.error: BaseException | None = None
         self.inbox: SimpleQueue[Observation] = SimpleQueue()  # for its log
         self.spent_s = defaultdict[int, float](float)  # CPU time, by the process beside its own
-        self.is_leaving = False  # with its host
-        self._host, self._seat, self._outbox = host, host.seat, outbox
+        self._outbox = outbox
         self._numbers = {host.scenario.islands[number].name: number for number in duties}
         self._breaches: list[tuple[int, Breach]] = []  # that have not been reported
         self._rounds = 0  # that count
         self._has_failed = False  # the run
         self._is_over = False  # else its islands are to go on in another epoch
 
-    def run(self) -> None:
-        try:
-            with suppress(Dismissed), plugins.using(self._host.copy), ExitStack() as exits:
-                self._run(exits)
-        except BaseException as error:
-            self.error = error
+    def _restore(self) -> restoring.Restored:
+        """Islands that cannot go on are given up, so that the others get their verdict."""
+        host = self._host
+        while self.duties:
+            try:
+                return restoring.restore(
+                    host.seat.folder, host.scenario, self.duties, self._payloads
+                )
+            except restoring.Unrestorable as lost:
+                epochs = {number: self.duties[number].epoch for number in lost.islands}
+                self._insist(partial(self._seat.abandon, epochs))
+                host.progress.note(f"{host.names(epochs)} cannot go on: {lost}")
+                self.duties = {at: one for at, one in self.duties.items() if at not in epochs}
+        raise Dismissed
 
     def _run(self, exits: ExitStack) -> None:
+        restored = self._restore()
         host, epochs = self._host, {number: duty.epoch for number, duty in self.duties.items()}
         crew = muster(host, list(epochs), self.duties[min(epochs)].helpers)
         self._part = part = host.part(epochs, crew)
-        self._fetching = self._seat.fetch([at for at, duty in self.duties.items() if duty.base])
-        restored = restoring.restore(part.folder, part.scenario, self.duties, self._payloads)
         first = self._rounds = restored.first
         self._start = self._start_record(first)
         self._recorder = Recorder(part, restored.states, first, self._start)
@@ -86,6 +87,10 @@ class Cell(Thread):
         self._recorder.add(*restored.found)
         dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)
+        copies = 1 if self._seat.alone else _COPIES
+        if self._dispatcher.has_rounds() and not self._has_room(part, epochs, first, copies):
+            return
+        self._fetching = self._seat.fetch([at for at, duty in self.duties.items() if duty.base])
         self._crew = Crew(host, part, Charter(epochs, list(crew), first))
         exits.callback(self._crew.close)
         self._dispatcher.forward = self._crew.post
@@ -116,7 +121,6 @@ class Cell(Thread):
     def _run_rounds(self, restored: restoring.Restored, exits: ExitStack) -> None:
         host, part, recorder = self._host, self._part, self._recorder
         first, start, crew = restored.first, self._start, self._crew
-        part.check_limits(first, 1 if self._seat.alone else _COPIES)
         crew.invite(restored.states)
         startup = Startup(part, first, exits, self._check_start, host.progress.note)
         self._until(crew.has_ports, self._check_start)
@@ -196,7 +200,7 @@ class Cell(Thread):
         began = cut_at = time.monotonic()
         self._count(rounds)
         while self._crew.is_awaited(is_patient=not (has_failed or self._is_in_a_hurry())):
-            time.sleep(_LOOK_S)
+            time.sleep(LOOK_S)
             self._count(rounds)
             if self.is_leaving and time.monotonic() > began + _LAST_RECORDS_S:
                 return
@@ -218,7 +222,7 @@ class Cell(Thread):
                 reports = [one for one in self._reports("ended", False) if one.island in owned]
                 self._outbox.send(self, Piece([], reports, {at: outcomes[at] for at in owned}))
                 reported = obeyed
-            time.sleep(_LOOK_S)
+            time.sleep(LOOK_S)
 
     def _fail(self, text: str, round: int) -> None:
         """The whole run, which would fail likewise on any other machine."""
@@ -248,26 +252,13 @@ class Cell(Thread):
         stop = self._host.desk.stopped
         return stop is not None and bool(stop.failure or self._host.is_interrupted())
 
-    def _check(self) -> None:
-        if self.is_leaving:
-            raise Dismissed
-
     def _check_start(self) -> None:
         self._check()
         if self._is_to_yield() or not self._dispatcher.has_rounds():
             raise Dismissed
 
-    def _until(self, is_done: Callable[[], bool], check: Callable[[], None] | None = None) -> None:
-        while not is_done():
-            (check or self._check)()
-            time.sleep(_LOOK_S)
-
     def _payloads(self, writer: str, numbers: range) -> Iterable[bytes]:
-        while True:
-            with suppress(OSError):  # the store is silent
-                return list(self._seat.payloads(writer, numbers))
-            self._check()
-            time.sleep(TICK_S)
+        return self._insist(lambda: list(self._seat.payloads(writer, numbers)))
 
     def _read_inbox(self) -> bool:
         """True if there is a break to report."""

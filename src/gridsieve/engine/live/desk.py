@@ -72,7 +72,7 @@ class Desk:
         with ExitStack() as exits:
             exits.callback(news.close)
             with ExitStack() as running:
-                for step in (self._obey, self._enter_stops, lambda: self._tell(news)):
+                for step in (self._obey, self._enter, lambda: self._tell(news)):
                     thread = Thread(target=self._repeat, args=(step,), name="desk", daemon=True)
                     thread.start()
                     running.callback(thread.join)
@@ -138,7 +138,7 @@ class Desk:
         """Returns the first round that the furthest cell will not run: of this host's, if any."""
         stop = Stop(self._furthest(asking=True) + self._lead, "asked")
         try:
-            self._enter(secrets.token_hex(8), stop)
+            self._enter_stop(secrets.token_hex(8), stop)
         except OSError as error:
             raise InputError(f"the stop is not confirmed, but may still happen: {error}") from None
         standings, own = self._injector.hurry(), self._standing(Question())
@@ -196,6 +196,9 @@ class Desk:
     def _standing(self, question: Question) -> dict[int, Standing]:
         with self._lock:
             self._obey()
+            for one in self._dispatchers:
+                if not question.islands.isdisjoint(one.islands):
+                    one.expects_events = True
             return {
                 island: Standing(one.round(), one.last(), one.posted(question.event))
                 for one in self._dispatchers
@@ -215,19 +218,27 @@ class Desk:
             for dispatcher in self._dispatchers:
                 dispatcher.obey()
 
-    def _enter_stops(self) -> None:
+    def _enter(self) -> None:
         with suppress(OSError, InputError, SimulatorError):  # until it has a store, or has rejoined
             while self._unentered:
-                self._enter(*self._unentered[0])
+                self._enter_stop(*self._unentered[0])
                 del self._unentered[0]
                 self._injector.hurry()
+            self._injector.close(self._near_their_end())
 
-    def _enter(self, id: str, stop: Stop) -> None:
+    def _near_their_end(self) -> set[int]:
+        """The islands here for which an event may be under way, and would soon come too late."""
+        last = self._scenario.rounds - self._lead
+        with self._lock:
+            near = (one for one in self._dispatchers if one.expects_events and one.round() >= last)
+            return {island for one in near for island in one.islands}
+
+    def _enter_stop(self, id: str, stop: Stop) -> None:
         def make(ledger: Ledger) -> tuple[list[int], bytes]:
-            running = [number for number, one in enumerate(ledger.islands) if not one.ended]
+            running = [number for number, one in enumerate(ledger.islands) if not one.is_over]
             return running, msgpack.encode(stop)
 
-        if not all(island.ended for island in self._seat.ledger.islands):
+        if not all(island.is_over for island in self._seat.ledger.islands):
             self._seat.order(id, make)
 
     def _tell(self, news: News) -> None:

@@ -58,6 +58,7 @@ class Dispatcher:
         lead: int,
     ) -> None:
         self.islands = list(done)
+        self.expects_events = False  # somebody has asked for its round, to date one
         self.forward: Forward = lambda number, amendments: None  # to the cell's helpers
         self._book, self._lock, self._done, self._add = book, lock, done, add
         self._first, self._rounds, self._lead = first, scenario.rounds, lead

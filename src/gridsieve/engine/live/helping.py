@@ -3,20 +3,20 @@
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Set
-from contextlib import ExitStack, suppress
+from collections.abc import Set
+from contextlib import ExitStack
 from itertools import islice
-from threading import Lock, Thread
+from threading import Lock
 
 from msgspec import msgpack
 
-from gridsieve import plugins
 from gridsieve.engine.live import restoring
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.dispatcher import next_round
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.orders import Amendment
+from gridsieve.engine.live.part_thread import LOOK_S, PartThread
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, Status
 from gridsieve.engine.live.startup import Dismissed, Startup
@@ -26,20 +26,17 @@ from gridsieve.records.observations import LateStart, OrderPosted
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Start
 
-_LOOK_S = 0.005
 _DELIVERIES = 16  # in one answer, after a cut has left many
 
 
-class Share(Thread):
-    """Its processes die with this thread. An ``error`` ends this host's part in the run."""
+class Share(PartThread):
+    """One that ``is_leaving`` runs on until the owner has stopped the cell."""
 
     def __init__(self, host: Host, directions: Directions) -> None:
-        super().__init__(name="share", daemon=True)
+        super().__init__(host, "share")
         self.charter, self._stores = directions.charter, directions.stores
-        self.error: BaseException | None = None
-        self.is_leaving = False  # with its host, once the owner has stopped the cell
         self.is_dropped = False  # at once
-        self._host, self._lock = host, Lock()
+        self._lock = Lock()
         self._ports: list[int] = []
         self._all_ports: list[list[int]] = []
         self._is_ready = False
@@ -67,16 +64,11 @@ class Share(Thread):
     def is_delivered(self) -> bool:
         return not self.is_alive() and not self._deliveries
 
-    def run(self) -> None:
-        try:
-            with suppress(Dismissed), plugins.using(self._host.copy), ExitStack() as exits:
-                self._run(exits)
-        except BaseException as error:
-            self.error = error
-
     def _run(self, exits: ExitStack) -> None:
         host, charter, first = self._host, self.charter, self.charter.first
-        self._part = part = host.part(charter.epochs, self._addresses())
+        self._part = part = host.part(charter.epochs, self._insist(self._addresses))
+        if not self._has_room(part, charter.epochs, first, 0):
+            return
         start = Start(engine="live", first_round=first, epochs=charter.epochs)
         self._recorder, self._rounds = Recorder(part, {}, first, start), first
         states = {
@@ -98,8 +90,7 @@ class Share(Thread):
 
     def _run_rounds(self, exits: ExitStack) -> None:
         host, part, recorder, first = self._host, self._part, self._recorder, self.charter.first
-        part.check_limits(first, 0)
-        startup = Startup(part, first, exits, self._check_start, host.progress.note)
+        startup = Startup(part, first, exits, self._check, host.progress.note)
         self._ports = startup.ports
         self._until(lambda: bool(self._all_ports))
         configs = Configs(part, self._all_ports, {} if first else None)
@@ -165,20 +156,11 @@ class Share(Thread):
             self._deliveries.append(delivery)
 
     def _addresses(self) -> dict[str, str]:
-        while True:
-            with suppress(OSError):  # a name server is silent
-                return {writer: self._host.seat.address_of(writer) for writer in self.charter.crew}
-            self._check_start()
-            time.sleep(_LOOK_S)
+        return {writer: self._seat.address_of(writer) for writer in self.charter.crew}
 
-    def _check_start(self) -> None:
+    def _check(self) -> None:
         if self.is_dropped or self.is_leaving:
             raise Dismissed
-
-    def _until(self, is_done: Callable[[], bool]) -> None:
-        while not is_done():
-            self._check_start()
-            time.sleep(_LOOK_S)
 
 
 class Helping:
@@ -220,7 +202,7 @@ class Helping:
             while not share.is_delivered() and self._is_current(share.charter):
                 if time.monotonic() > deadline:
                     return
-                time.sleep(_LOOK_S)
+                time.sleep(LOOK_S)
 
     def drop(self, wait_s: float | None) -> None:
         with self._lock:

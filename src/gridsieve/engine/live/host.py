@@ -1,13 +1,14 @@
 """What all the cells on one host have in common."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from gridsieve import plugins
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live.desk import Desk
 from gridsieve.engine.live.judging import LocalJudge
+from gridsieve.engine.live.news import listed
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Detached
 from gridsieve.scenario.model import Scenario
@@ -44,6 +45,9 @@ class Host:
     def label(self) -> str:
         """For the start of a message."""
         return "" if self.seat.alone else f"host {self.seat.index} ({self.seat.name}): "
+
+    def names(self, islands: Iterable[int]) -> str:
+        return listed([self.scenario.islands[number].name for number in sorted(islands)])
 
     def part(self, epochs: dict[int, int], crew: dict[str, str]) -> Part:
         """``epochs`` is by island. ``crew`` has each writer's address, with the owner's first."""

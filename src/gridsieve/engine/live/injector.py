@@ -22,6 +22,7 @@ from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event, Scenario
 
 TOPIC: Final = "standing"
+_CLOSED: Final = "closed"  # the topic of a note, after which some islands take no more events
 _ANSWER_S: Final = 1.0  # for an owner to say where it is
 _POSTING_S: Final = 3.0  # and to have posted an event
 _LOOK_S: Final = 0.02
@@ -32,6 +33,7 @@ _AT_ONCE: Final = 32
 class Question(Struct):
     orders: int = 0  # that the ledger has, at least
     event: int = -1
+    islands: set[int] = set()  # for which an event is about to be entered
 
 
 class Standing(NamedTuple):
@@ -77,6 +79,15 @@ class Injector:
         ledger = self._seat.ledger
         return self._ask(range(len(ledger.islands)), Question(len(ledger.orders)))
 
+    def close(self, islands: set[int]) -> None:
+        """Their owner reads all earlier events as it enters this, so that none comes too late."""
+
+        def make(ledger: Ledger) -> bytes | None:
+            return msgpack.encode(sorted(new)) if (new := islands - _closed(ledger)) else None
+
+        if islands and make(self._seat.ledger):
+            self._seat.note(_CLOSED, make)
+
     def _read(self) -> None:
         known = len(self._book.entered)
         self._book.read(self._seat.ledger)
@@ -118,10 +129,12 @@ class Injector:
         def make(ledger: Ledger) -> tuple[list[int], bytes]:
             if len(ledger.orders) != checked:
                 raise _Overtaken
-            if ended := sorted(island for island in named if ledger.islands[island].ended):
+            if ended := sorted(island for island in named if ledger.islands[island].is_over):
                 name = self._scenario.islands[ended[0]].name
                 raise InputError(f"it is too late for an event: {name} has ended")
-            running = sorted(island for island in touched if not ledger.islands[island].ended)
+            if closed := named & _closed(ledger):
+                raise self._too_late(closed)
+            running = sorted(island for island in touched if not ledger.islands[island].is_over)
             return running, msgpack.encode(Injected(event))
 
         try:
@@ -151,12 +164,15 @@ class Injector:
             time.sleep(_LOOK_S)
         ledger = self._seat.ledger
         if missed := [island for island, start in starts.items() if start is None]:
-            names = ", ".join(self._scenario.islands[island].name for island in sorted(missed))
-            raise InputError(f"the event came too late for the last round of {names}")
+            raise self._too_late(missed)
         owners = {ledger.islands[island].owner for island in awaited} - {self._seat.writer}
         silent = sorted({ledger.writers[owner].index for owner in owners if owner is not None})
         begins = max(filter(None, starts.values()), default=event.at)
         return Confirmed(id, event, number, silent, begins)
+
+    def _too_late(self, islands: Iterable[int]) -> InputError:
+        names = ", ".join(self._scenario.islands[island].name for island in sorted(islands))
+        return InputError(f"the event came too late for the last round of {names}")
 
     def _islands(self, names: Iterable[str]) -> set[int]:
         return {self._numbers[name] for name in names}
@@ -178,7 +194,8 @@ class Injector:
         """How far each may have got. Without any, the event is wrong, and is checked as of here."""
         if not islands:
             return {island: one.round for island, one in self._own_standing(Question()).items()}
-        rounds = {island: one.round for island, one in self._ask(islands, Question()).items()}
+        told = self._ask(islands, Question(islands=islands))
+        rounds = {island: one.round for island, one in told.items()}
         ledger = self._seat.ledger
         for island in islands - rounds.keys():
             try:
@@ -207,3 +224,8 @@ class Injector:
         except OSError:
             return {}
         return msgpack.decode(answer, type=dict[int, Standing])
+
+
+def _closed(ledger: Ledger) -> set[int]:
+    notes = ledger.notes.get(_CLOSED, [])
+    return {island for note in notes for island in msgpack.decode(note.payload, type=list[int])}

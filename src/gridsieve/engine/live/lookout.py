@@ -32,7 +32,7 @@ class Lookout:
         outlook.events = orders.events_of(one for one in new if isinstance(one, Order))
         outlook.breaks = [broken(one) for one in new if isinstance(one, Break)]
         for number, island in enumerate(ledger.islands):
-            if island.ended:
+            if island.is_over:
                 outlook.ended.append(number)
             elif island.owner is not None:
                 outlook.owners[number] = ledger.writers[island.owner].index

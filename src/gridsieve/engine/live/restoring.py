@@ -12,6 +12,7 @@ from gridsieve.engine.node.drive import paths_of
 from gridsieve.errors import InputError
 from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
+from gridsieve.ledger.store import Damaged
 from gridsieve.records import log, raw, rounding, store
 from gridsieve.records.files import RealFile
 from gridsieve.records.observations import DiskFound, Observation, StoreFound
@@ -30,6 +31,14 @@ class Restored(NamedTuple):
     states: dict[int, IslandState]
     found: list[Observation]  # what the stores hold
     left_off: dict[int, LeftOff] | None  # none at the run's start
+
+
+class Unrestorable(Exception):
+    """The store has lost a segment that these islands need."""
+
+    def __init__(self, islands: set[int], cause: Damaged) -> None:
+        super().__init__(str(cause))
+        self.islands = islands
 
 
 def restore(
@@ -86,15 +95,19 @@ def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payl
     for number, base in bases.items():
         together[base.writer, range(base.reached.checkpoint, base.end)].add(number)
     for (writer, numbers), islands in together.items():
-        for payload in payloads(writer, numbers):
-            for frame in Payload.decode(payload).frames:
-                segment = log.decode(frame, islands)
-                for saved in segment.saved:
-                    if saved.island in islands:
-                        states[saved.island].add(saved)
-                for rows in segment.rows:
-                    if rows.node == PLANT:
-                        states[rows.island].add_rows(rows)
+        try:
+            frames = [
+                one for data in payloads(writer, numbers) for one in Payload.decode(data).frames
+            ]
+        except Damaged as error:
+            raise Unrestorable(islands, error) from None
+        for segment in (log.decode(frame, islands) for frame in frames):
+            for saved in segment.saved:
+                if saved.island in islands:
+                    states[saved.island].add(saved)
+            for rows in segment.rows:
+                if rows.node == PLANT:
+                    states[rows.island].add_rows(rows)
 
 
 def _keep_newer(folder: Path, scenario: Scenario, state: IslandState) -> Iterator[int]:
