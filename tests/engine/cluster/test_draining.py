@@ -73,7 +73,8 @@ def test_hosts_whose_rounds_are_over_hand_over_their_logs(part, write):
     plant.resume()
     first.ends(3)  # one host of three decides nothing
     assert "gridsieve gather" in first.text
-    assert first.settled().summary["status"] == "held"
+    (reason,) = first.settled().reasons  # nothing tells that their disks are gone
+    assert "may have gone on with host 1 (127.0.0.2), host 2 (127.0.0.3), whose" in reason
     assert all(first.rounds_of(f"isle-{island}/0") == {*range(100)} for island in range(3))
 
 
