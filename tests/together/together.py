@@ -245,11 +245,6 @@ def _check_events(drawn: Draw, live: api.Run) -> None:
         listed = live.scenario.events[one.number]
         assert (listed.at, listed.do, listed.nodes) == (one.event.at, one.event.do, one.event.nodes)
     ran = {row["event"] for row in live.table("events").to_pylist()}
-    if "spread" in drawn.features:  # no signal can reach a controller whose helper is lost
-        lost = {row["node"] for row in live.table("faults").to_pylist() if row["kind"] == "lost"}
-        for number, event in enumerate(live.scenario.events):
-            if event.kind.target == "process" and lost.issuperset(event.nodes):
-                ran.add(number)
     # In strict time, a node that falls behind can sleep through a short event.
     due = {
         number

@@ -214,4 +214,5 @@ class _Absences:
         ):
             return True
         is_open = event.do == "hijack" and node not in self._isolated
-        return away > 0 and len(due) - away < (PHYSICS if is_open else 1)
+        needed = min(PHYSICS, (event.until or NEVER) - event.at) if is_open else 1
+        return away > 0 and len(due) - away < needed

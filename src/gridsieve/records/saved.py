@@ -96,12 +96,12 @@ class IslandState:
                     self._store(place, seen, Saved(self.number))
         self._ahead.clear()
 
-    def has_missed(self, event: Event, begin: int) -> bool:
-        """Whether all that it was to hit have run no round that counts since its beginning."""
+    def away_since(self, event: Event) -> int:
+        """From this round on, nothing that it was to hit has run a round that counts."""
         all_since = self.away.get(self._island.name, self._first)
-        if all_since <= begin or event.kind.moves_grid:
-            return all_since <= begin
-        return all(self.away.get(node, all_since) <= begin for node in event.named)
+        named = [] if event.kind.moves_grid else event.named
+        own = max((self.away.get(node, all_since) for node in named), default=all_since)
+        return min(own, all_since)
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""

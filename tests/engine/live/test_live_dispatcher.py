@@ -231,7 +231,7 @@ def test_a_failure_ends_each_cell_at_once_and_is_entered_after_a_stop(fleet):
     other = second.run(1, 5000)
     first.desk.order_stop()
     first.desk.stop("interrupted", "its policy raised", 4990)
-    first.desk._enter_stops()
+    first.desk._enter()
     assert other.clock.end == 5001 and second.desk.stopped.failure == "its policy raised"
 
 
@@ -245,4 +245,29 @@ def test_an_event_that_would_end_before_the_controllers_have_joined_runs_late(fl
     heir.take(1)
     state = IslandState(1, host.fleet.model.islands[1])
     state.go_on_from(first, 1170)
+    assert heir.run(1, first, first, states=[state]).events[0].until == until
+
+
+@pytest.mark.parametrize(
+    ("rounds", "counted", "first", "until"),
+    [
+        ((1180, 1183), 1170, 1183, 1196),  # in the gap
+        ((1180, 1183), 1179, 1179, 1192),  # while they join
+        ((1180, 1183), 1170, 1170, 1183),
+        ((1180, 1240), 1170, 1200, 1260),  # too little is left to notice it
+        ((1180, 1240), 1190, 1200, 1250),
+        ((1180, 1240), 1190, 1190, 1240),
+        ((1180, 1300), 1170, 1200, 1300),
+    ],
+)
+def test_a_liar_gets_the_rounds_that_a_takeover_has_taken(fleet, rounds, counted, first, until):
+    (host,) = fleet(1)
+    lie = Event(at=rounds[0], until=rounds[1], do="hijack", nodes=["isle-1/1"], attack="garbage")
+    enter(host, [1], Injected(lie))
+    host.log(1, counted, orders=1)
+    heir = host.fleet.join(0)
+    heir.fence(host)
+    heir.take(1)
+    state = IslandState(1, host.fleet.model.islands[1])
+    state.go_on_from(first, counted)
     assert heir.run(1, first, first, states=[state]).events[0].until == until

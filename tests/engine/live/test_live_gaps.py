@@ -5,6 +5,8 @@ import signal
 import pytest
 from live_rigs import hijack, scenario
 
+from gridsieve.system.rounds import TIMELY_ROUNDS
+
 pytestmark = pytest.mark.serial
 
 # No segment is logged from round LAST on, and the machine fails in round END.
@@ -42,9 +44,9 @@ def test_an_event_that_fell_into_the_gap_runs_late(start, write, patched, is_kil
     first = run.manifest["cells"][0]["epochs"][-1]["first_round"]
     late = set(range(first + 2, first + UNTIL - AT))
     assert first > UNTIL and not run.rounds_of("isle-0/1") & set(range(AT, UNTIL))
-    assert {row["until"] for row in run.rows("events")} <= {
-        first + UNTIL - AT + late for late in range(4)
-    }
+    for row in run.rows("events"):
+        joining = TIMELY_ROUNDS if row["do"] == "hijack" else 0
+        assert row["until"] - (first + joining + UNTIL - AT) in range(4)
     assert {subject for _, subject in run.isolations()} == {"isle-0/0"}
     assert not late & run.rounds_of("isle-1/1") and 399 in run.rounds_of("isle-1/1")
     for node, most in ("isle-2/2", 0.0), ("isle-3/0", 0.1):

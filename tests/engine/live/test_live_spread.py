@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 from live_rigs import ENDLESS, hijack, part_of, scenario
@@ -79,19 +80,69 @@ def test_a_lost_helpers_controllers_are_down_until_a_new_crew_has_their_stores(
         assert missing(first)[node] <= first.covered("restart", node=node)
 
 
+BRIEF = {"at": 150, "until": 165}
+ON_THE_SECOND_HOST = [
+    hijack(0, "isle-0/1") | BRIEF,
+    {"do": "pause", "nodes": ["isle-0/4"]} | BRIEF,
+    {"do": "cut", "nodes": ["isle-0/4"]} | BRIEF,
+    {"do": "sensor", "nodes": ["isle-0/1"], "sensor": "voltage", "fault": "stuck"} | BRIEF,
+]
+
+
 @pytest.mark.serial
-def test_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
-    brief = {"at": 150, "until": 165}
-    pause = {"do": "pause", "nodes": ["isle-0/4"]}
-    cut = {"do": "cut", "nodes": ["isle-0/4"]}
-    sensor = {"do": "sensor", "nodes": ["isle-0/1"], "sensor": "voltage", "fault": "stuck"}
-    events = (one | brief for one in (hijack(0, "isle-0/1"), pause, cut, sensor))
-    write("open_ended = true\n" + scenario(ENDLESS, *events, controllers=6))
+@pytest.mark.parametrize("mishap", [signal.SIGSTOP, signal.SIGKILL])
+def test_time_waits_for_a_helper_that_an_event_needs(part, write, mishap):
+    both = {"do": "disk", "nodes": ["isle-0/0", "isle-0/4"], "fault": "full"} | BRIEF
+    write(scenario(200, *ON_THE_SECOND_HOST, both, controllers=6))
     first, second, _ = (part(at, 3, "--spread") for at in range(3))
     first.logs(20)
-    assert second.kill(first) < brief["at"]
-    first.logs(brief["until"])
-    part(1, 3, "--spread")
+    second.signal_all(mishap)
+    first.says("time waits for 127.0.0.2")
+    if mishap == signal.SIGSTOP:
+        second.signal_all(signal.SIGCONT)
+    else:
+        second.ends(-mishap)
+        part(1, 3, "--spread")
+    first.ends(0)
+    assert len(first.rows("events")) == 6 and {row["until"] for row in first.rows("events")} == {
+        165
+    }
+    assert {subject for _, subject in first.isolations()} == {"isle-0/1"}
+
+
+@pytest.mark.serial
+def test_a_helper_that_has_run_past_an_order_runs_those_rounds_again(
+    part, write, mishaps, patched, tmp_path
+):
+    write("open_ended = true\n" + scenario(ENDLESS, controllers=6))
+    envs = {1: mishaps.env() | patched(NO_ANSWERS)}
+    first, *_ = (part(at, 3, "--spread", env=envs.get(at)) for at in range(3))
+    first.logs(20)
+    for flag in (flags := [mishaps.cut, tmp_path / "cut"]):
+        flag.touch()
+    lie = {"do": "hijack", "nodes": ["isle-0/1"], "attack": "garbage", "for": 15}
+    event = operator.inject(first.out, lie).event
+    first.says("time waits for 127.0.0.2")
+    time.sleep(3)  # in which the helper runs on
+    for flag in flags:
+        flag.unlink()
+    first.logs(event.until + 30)
+    operator.stop(first.out)
+    first.ends(0)
+    assert [(row["round"], row["until"]) for row in first.rows("events")] == [
+        (event.at, event.until)
+    ]
+
+
+@pytest.mark.serial
+def test_in_strict_time_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
+    write("open_ended = true\n" + scenario(ENDLESS, *ON_THE_SECOND_HOST, controllers=6))
+    options = "--spread", "--slowdown", 1
+    first, second, _ = (part(at, 3, *options) for at in range(3))
+    first.logs(20)
+    assert second.kill(first) < BRIEF["at"]
+    first.logs(BRIEF["until"])
+    part(1, 3, *options)
     first.says("isle-0/1 isolated")
     first.logs(first.logged() + 60)
     operator.stop(first.out)

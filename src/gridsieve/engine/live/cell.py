@@ -159,11 +159,13 @@ class Cell(PartThread):
         patience_s = min(part.wait_s, host.rig.overdue_s)
         supervision = Supervision(part, group, self._recorder, patience_s, host.is_interrupted)
         supervision.hurry()
+        absences = self._absences(part, self._crew.orders)
         while not (supervision.failure or self._is_to_yield()):
             if supervision.is_over() or self._is_in_a_hurry():
                 self._is_over = True
                 break
-            group.clock.pause(not self._seat.has_room())
+            is_needed = absences.stop_time(group.clock, self._crew.untold())
+            group.clock.pause(is_needed or not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
             self._crew.follow(group.clock)

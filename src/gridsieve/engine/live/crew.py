@@ -13,6 +13,7 @@ from threading import Event, Lock, Thread
 
 from msgspec import msgpack
 
+from gridsieve.engine.live.absences import Orders, is_missed
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.layout import Layout
 from gridsieve.engine.live.orders import Amendment
@@ -71,9 +72,10 @@ class Crew:
         self._helpers: list[_Helper] = []
         self._lock = Lock()
         self._ports: list[list[int]] = []
-        self._orders: list[tuple[int, list[Amendment]]] = []
+        self.orders: Orders = []
         self._starts_at: float | None = None  # on the monotonic clock
-        self._end = 0
+        self._round, self._end = charter.first, 0
+        self._has_overshot = False  # a helper has run past an event that is yet to begin here
         self._is_closed = False
 
     @property
@@ -114,11 +116,17 @@ class Crew:
         """For any thread."""
         if not self._part.alone:
             with self._lock:
-                self._orders.append((number, amendments))
+                self.orders.append((number, amendments))
             self._wake()
+
+    def untold(self) -> list[int]:
+        """The seats that are not known to have every order."""
+        helpers = enumerate(self._helpers, 1)
+        return [seat for seat, one in helpers if one.status.orders < len(self.orders)]
 
     def follow(self, clock: SharedClock) -> None:
         """Pass on its start and its end."""
+        self._round = math.floor(clock.front())
         if self._starts_at is None or self._end != clock.end:
             self._end = clock.end
             self._starts_at = clock.epoch + float(clock.first - 1) * clock.period
@@ -144,7 +152,8 @@ class Crew:
 
     def is_broken_up(self) -> bool:
         """Whether the cell is to end, and its islands to go on with another crew."""
-        return any(helper.status.is_leaving or self._is_lost(helper) for helper in self._helpers)
+        is_gone = (one.status.is_leaving or self._is_lost(one) for one in self._helpers)
+        return self._has_overshot or any(is_gone)
 
     def close(self) -> None:
         """A helper ends its share when the ledger says that the epoch is over."""
@@ -191,13 +200,18 @@ class Crew:
         if not known.is_ready:
             directions.ports = self._ports
         with self._lock:  # after the ports, so that those come with every order before them
-            directions.orders = self._orders[known.orders :]
+            directions.orders = self.orders[known.orders :]
         if self._starts_at is not None:
             directions.starts_in_s, directions.end = self._starts_at - began, self._end
         answer = self._host.seat.call(helper.writer, TOPIC, msgpack.encode(directions))
         helper.heard_at, helper.silent_s = time.monotonic(), 0.0
         helper.round_trip_s = min(helper.round_trip_s, helper.heard_at - began)
-        helper.status = status = msgpack.decode(answer, type=Status)
+        status = msgpack.decode(answer, type=Status)
+        for number, amendments in directions.orders:
+            for event in (one.event for one in amendments if one.number == number):
+                if self._round < event.at and is_missed(event, helper.nodes, status.round):
+                    self._has_overshot = True
+        helper.status = status
         for delivery in status.deliveries:
             helper.deliveries.put(delivery)
         helper.taken += len(status.deliveries)

@@ -21,6 +21,7 @@ from gridsieve.system.rounds import TIMELY_ROUNDS
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
+_NOTICED_ROUNDS = 50  # within which any lie is to be
 
 Forward = Callable[[int, list[Amendment]], None]
 
@@ -68,7 +69,9 @@ class Dispatcher:
         self._taken = 0  # of the book's orders
         self._obeyed = dict.fromkeys(done, 0)
         self._posted: dict[int, int] = {}  # by event: the round from which the workers have it
-        self._late: set[tuple[int, int]] = set()  # the events and islands that it has prolonged
+        self._prolonging: set[tuple[int, int]] = (
+            set()
+        )  # the events and islands that it has prolonged
         self._least_end = 0  # that lets each event begin
         self._early: list[tuple[int, list[Amendment]]] = []  # for workers that are yet to start
 
@@ -83,9 +86,8 @@ class Dispatcher:
         """The events so far. They may be many, so they are made ready before the clock is set."""
         with self._lock:
             early, self._early = [*self._early, *self._take(self._first)], []
-            for state in states:
-                if state.away or state.prolonged:
-                    early += self._overdue(state)
+            for state in states if self._first else ():
+                early += self._overdue(state)
         for number, amendments in early:
             self.forward(number, amendments)
         return [configs.order(number, amendments) for number, amendments in early]
@@ -179,44 +181,43 @@ class Dispatcher:
             for island in self._names.keys() & entered.islands:
                 if part := parts.get(self._names[island]):
                     if number == entered.number and self._is_new(island):
-                        part = self._prolonged(part, number, island, soonest)
+                        part = self._late(part, number, island, soonest)
                     amendments.append(Amendment(number, number, part))
         return amendments
 
-    def _prolonged(
-        self, event: Event, number: int, island: int, soonest: int, joining: int = 0
-    ) -> Event:
-        """One that comes when it is over runs late, for as long as it was to last.
-
-        So does one that would be over within the rounds in which the controllers are ``joining``.
-        """
-        if event.until is None or not event.until - joining <= soonest < self._rounds:
+    def _late(self, event: Event, number: int, island: int, soonest: int) -> Event:
+        """One that comes when it is over runs for as long as it was to last."""
+        if event.until is None or event.until > soonest:
             return event
-        until = min(soonest + event.until - event.at, self._rounds)
+        return self._prolonged(event, number, island, soonest, soonest + event.until - event.at)
+
+    def _prolonged(self, event: Event, number: int, island: int, soonest: int, until: int) -> Event:
+        until = min(until, self._rounds)
         if event.do == "hijack":
             orders = (one for one in self._book.agenda.events if one.do == "reinstate")
             ends = (one.at for one in orders if one.at > event.at and {*one.nodes} & {*event.nodes})
             until = min([until, *ends])
-        if until <= max(soonest, event.until):
+        if until <= max(soonest, event.until or until):
             return event
-        self._late.add((number, island))
+        self._prolonging.add((number, island))
         self._add(Prolonged(soonest, number, island, until))
         return replace(event, until=until)
 
     def _overdue(self, state: IslandState) -> Iterator[tuple[int, list[Amendment]]]:
-        """The events that found nobody to carry them out, or are still running late.
+        """The events that a takeover has cut short, or that are still running late.
 
         The workers have each as it was planned too, so this one needs a rank of its own.
         """
-        island = state.number
+        island, first = state.number, self._first
         for number, event in enumerate(self._book.agenda.events):
             part, late = event.by_island().get(self._names[island]), state.prolonged.get(number)
-            if part is None or (number, island) in self._late:
+            if part is None or part.until is None or (number, island) in self._prolonging:
                 continue
-            if state.has_missed(part, event.at if late is None else late.round):
-                part = self._prolonged(part, number, island, self._first, TIMELY_ROUNDS)
-            elif late is not None and late.until > self._first:
+            owed = _owed(part, late.round if late else part.at, state.away_since(part), first)
+            if late is not None and late.until > max(first, owed):
                 part = replace(part, until=late.until)
+            else:
+                part = self._prolonged(part, number, island, first, owed)
             if part.until != event.until:
                 yield number, [Amendment(number, -1 - number, part)]
 
@@ -245,3 +246,15 @@ class Dispatcher:
                 clock.set_end(end)
             elif clock.end < self._least_end <= end:
                 clock.put_off_end(self._least_end)
+
+
+def _owed(event: Event, begin: int, away_since: int, first: int) -> int:
+    """Until when it must last in an epoch from ``first`` on. No controller lies while it joins."""
+    assert event.until is not None
+    length, had, joined = event.until - event.at, away_since - begin, first + TIMELY_ROUNDS
+    if not event.kind.attacks:
+        return first + length if had <= 0 and event.until <= joined else 0
+    if begin >= joined or (had > 0 and away_since == first):
+        return 0
+    lacking = min(length, _NOTICED_ROUNDS) - max(had, 0)
+    return joined + lacking if lacking > 0 else 0

@@ -11,6 +11,7 @@ from threading import Lock
 from msgspec import msgpack
 
 from gridsieve.engine.live import restoring
+from gridsieve.engine.live.absences import Orders
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.dispatcher import next_round
 from gridsieve.engine.live.group import ProcessGroup
@@ -40,7 +41,8 @@ class Share(PartThread):
         self._ports: list[int] = []
         self._all_ports: list[list[int]] = []
         self._is_ready = False
-        self._orders: list[tuple[int, list[Amendment]]] = []
+        self._orders: Orders = []
+        self._reached = directions.charter.first  # the round that has been run
         self._posted = 0  # of those
         self._starts_at, self._end = math.inf, 0
         self._deliveries: deque[Delivery] = deque()
@@ -58,8 +60,10 @@ class Share(PartThread):
                 self._deliveries.popleft()
                 self._taken += 1
             deliveries = list(islice(self._deliveries, _DELIVERIES))
-            is_leaving = self.is_leaving and self._starts_at < math.inf
-            return Status(self._ports, self._is_ready, is_leaving, len(self._orders), deliveries)
+            is_leaving, orders = self.is_leaving and self._starts_at < math.inf, len(self._orders)
+            return Status(
+                self._ports, self._is_ready, is_leaving, orders, deliveries, self._reached
+            )
 
     def is_delivered(self) -> bool:
         return not self.is_alive() and not self._deliveries
@@ -115,10 +119,13 @@ class Share(PartThread):
     def _supervise(self, configs: Configs, group: ProcessGroup, startup: Startup) -> None:
         part, recorder = self._part, self._recorder
         supervision = Supervision(part, group, recorder, part.wait_s, self._host.is_interrupted)
+        absences = self._absences(part, self._orders)
         while not (supervision.failure or supervision.is_over()):
             if self.is_dropped:
                 raise Dismissed
             self._obey(configs, group)
+            group.clock.pause(absences.stop_time(group.clock))
+            self._reached = supervision.rounds
             if supervision.tick():
                 self._rounds = supervision.rounds
                 self._deliver(recorder.cut(self._rounds)[0])
@@ -139,7 +146,7 @@ class Share(PartThread):
         elif self._end > group.clock.end:
             group.clock.put_off_end(self._end)
 
-    def _new_orders(self) -> list[tuple[int, list[Amendment]]]:
+    def _new_orders(self) -> Orders:
         with self._lock:
             new, self._posted = self._orders[self._posted :], len(self._orders)
         return new

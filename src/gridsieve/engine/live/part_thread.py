@@ -8,6 +8,7 @@ from threading import Thread
 from typing import TypeVar
 
 from gridsieve import plugins
+from gridsieve.engine.live.absences import Absences, Orders
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.startup import Dismissed
@@ -15,6 +16,7 @@ from gridsieve.engine.live.supervision import TICK_S
 from gridsieve.errors import InputError
 
 LOOK_S = 0.005
+_FENCING = 1.75  # times the wait: a silent host is fenced by then, and a stuck one has not yet left
 
 Result = TypeVar("Result")
 
@@ -58,6 +60,9 @@ class PartThread(Thread, ABC):
                 return ask()
             self._check()
             time.sleep(TICK_S)
+
+    def _absences(self, part: Part, orders: Orders) -> Absences:
+        return Absences(part, orders, _FENCING * self._seat.silence_s, self._host.progress.note)
 
     def _has_room(self, part: Part, epochs: dict[int, int], first: int, copies: int) -> bool:
         """If not, the islands have gone back to the ledger.

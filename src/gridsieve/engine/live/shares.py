@@ -49,3 +49,4 @@ class Status(Struct, omit_defaults=True):
     is_leaving: bool = False  # so the cell is to stop, and go on without it
     orders: int = 0  # how many it has
     deliveries: list[Delivery] = []  # from ``taken`` on
+    round: int = 0  # that it has got to
