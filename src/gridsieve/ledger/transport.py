@@ -16,6 +16,7 @@ from gridsieve.system.channel import ByteChannel, WrongSecret, within
 TIMEOUT_S = 3.0  # without a byte
 _IDLE_S = 20.0  # a client keeps a connection for so long, and a server for twice that
 _CONNECTIONS = 4  # to one host at once
+_IP_BIND_ADDRESS_NO_PORT = 24  # Python has it from 3.12 on. Else each connection uses a port up.
 
 Message = TypeVar("Message")
 Locate = Callable[[str], Awaitable[tuple[str, int]]]  # a host's address and port, or an OSError
@@ -38,6 +39,7 @@ class TcpNetwork:
     def __init__(self, secret: bytes, locate: Locate, name: Callable[[str], str] = str) -> None:
         """A connection serves for as long as its host has the same ``name``."""
         self.troubles: dict[str, OSError] = {}  # by host: why its last answer did not come
+        self.source = ""  # the address to call from, as a firewall knows a host by it
         self._secret, self._locate, self._name = secret, locate, name
         # By host. Reads that a quorum has answered pile up at a slow one, so they queue apart.
         self._turns: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
@@ -86,6 +88,8 @@ class TcpNetwork:
         connection = socket.socket()
         try:
             channel, loop = ByteChannel(connection, TIMEOUT_S), asyncio.get_running_loop()
+            connection.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+            connection.bind((self.source, 0))
             await within(TIMEOUT_S, loop.sock_connect(connection, address))
             await channel.shake_hands(self._secret, client=True)
         except BaseException:

@@ -277,6 +277,8 @@ def test_ctrl_c_on_host_0_ends_the_parts_that_it_started(start, write, patched):
     run = start("out", *hosts, env=patched(SLOW_TO_EXIT))
     run.reach(30)
     family = run.family()
+    ends = (one for one in psutil.Process(run.process.pid).net_connections("tcp") if one.raddr)
+    assert {(one.laddr.ip, one.raddr.ip) for one in ends} == {(NAMES[0], NAMES[1])}
     run.signal_all(signal.SIGINT)
     run.ends(3)
     assert not alive(family)

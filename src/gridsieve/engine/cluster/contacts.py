@@ -53,6 +53,7 @@ class Contacts:
             advice = "Is the run already going? Else choose another --port"
             why = advice if error.errno == errno.EADDRINUSE else error.strerror
             raise InputError(f"cannot listen on {address}, port {port}. {why}") from None
+        self.votes.source = self.calls.source = address
         exits.enter_context(listener)
         exits.enter_context(closing(self.votes))
         exits.enter_context(closing(self.calls))
