@@ -43,6 +43,7 @@ from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import manifest
 from gridsieve.runfolder.damage import Damage
 from gridsieve.scenario import Scenario, classes, read_resolved
+from gridsieve.scenario.model import Island
 from gridsieve.system.workers import cores, each
 
 _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
@@ -141,11 +142,9 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
 def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     """The verdict on a run from its islands' outcomes, which may come in any order."""
     scenario, run, faults = fleet.scenario, fleet.run, list(fleet.faults)
-    by_name = {outcome.verdict.name: _to_settle(outcome, fleet) for outcome in given}
-    for one in scenario.islands:
-        if one.name in by_name:  # the host that judged it may have the policy under another path
-            by_name[one.name].verdict.policy = scenario.control_of(one).policy
-    outcomes = [by_name[one.name] for one in scenario.islands if one.name in by_name]
+    by_name = {outcome.verdict.name: outcome for outcome in given}
+    judged = [island for island in scenario.islands if island.name in by_name]
+    outcomes = [_to_settle(by_name[island.name], island, fleet) for island in judged]
     damage = [*fleet.damage] or [line for outcome in outcomes for line in outcome.damage]
     turnout = Turnout()
     for outcome in outcomes:
@@ -324,9 +323,10 @@ def _scenario(folder: Path, damage: list[Damage]) -> Scenario:
         return Scenario(islands=[])
 
 
-def _to_settle(outcome: IslandOutcome, fleet: Fleet) -> IslandOutcome:
+def _to_settle(outcome: IslandOutcome, island: Island, fleet: Fleet) -> IslandOutcome:
     """With copies of what ``_settle`` changes, so that the outcome can be merged again."""
-    verdict = replace(outcome.verdict, promises=dict(outcome.verdict.promises))
+    policy = fleet.scenario.control_of(island).policy  # no outcome has it: hosts' paths differ
+    verdict = replace(outcome.verdict, policy=policy, promises=dict(outcome.verdict.promises))
     rounds = fleet.run.rounds_run  # which the island's own judge need not have known
     verdict.judged = verdict.judged | {p: n / rounds for p, n in outcome.judged_rounds.items()}
     findings = {promise: replace(finding) for promise, finding in outcome.findings.items()}

@@ -181,7 +181,7 @@ def _make_folder(
             note(f"not all logs can be fetched: {lost}")
             verdicts.islands = []
         if verdicts.islands is not None:
-            absent.seal(seat.out, scenario, seat.ledger, seat.segment)
+            absent.seal(seat.out, scenario, seat.ledger, seat.logs.segment)
             verdicts.sealed = True
         seat.close_store()
         (seat.folder / FOLDER / names.SECRET).unlink(missing_ok=True)
@@ -197,10 +197,10 @@ def _bring_rows(scenario: Scenario, seat: Seat, verdicts: Verdicts) -> str | Non
     assert verdicts.conclusion is not None
     info = verdicts.conclusion.info
     if seat.alone or not info.complete or concluding.room(seat.out, scenario, info) < 0:
-        return seat.fetch(None).result()
+        return seat.logs.fetch(None).result()
     bring = partial(tables.bring, seat, scenario, verdicts.workers)
     try:
-        absent.seal(seat.out, scenario, seat.ledger, seat.segment, tables=bring)
+        absent.seal(seat.out, scenario, seat.ledger, seat.logs.segment, tables=bring)
     except FileNotFoundError as error:
         return str(error)
     return None

@@ -96,7 +96,7 @@ def bring(seat: Seat, planned: Scenario, workers: int | None, wanted: Wanted, ou
 
     def make_here(owners: list[str]) -> None:
         if own := {number: spans for id in owners for number, spans in by_owner[id].items()}:
-            if lost := seat.fetch(own).result():
+            if lost := seat.logs.fetch(own).result():
                 raise FileNotFoundError(lost)
             absent.make_tables(seat.folder, planned, own, out, workers)
 

@@ -196,7 +196,7 @@ def test_neighbors_that_leave_at_once_first_hand_over_their_votes_and_logs(disks
         number = seat.cut(b"")
         wait_for(lambda seat=seat, number=number: seat.confirmed > number, 10)
         for base in filter(None, (duty.base for duty in seat.duties().values())):
-            assert seat.segment(base.writer, base.end - 1).progress
+            assert seat.logs.segment(base.writer, base.end - 1).progress
 
 
 @pytest.mark.parametrize("store", ["none", "empty", "another run's"])

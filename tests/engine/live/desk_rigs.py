@@ -46,6 +46,7 @@ class Seat:
     def __init__(self, fleet, writer, index, alone):
         self.fleet, self.ledger, self.writer = fleet, fleet.ledger, writer
         self.index, self.alone, self.folder, self.answers = index, alone, Path(), True
+        self.logs = self
         self.before_order = lambda: None
         voter = Voter(str(index), writer, writer)
         self.ledger.apply(entries.Join(writer, voter, 100, index=index, name=f"h{index}"))

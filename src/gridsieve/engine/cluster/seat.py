@@ -6,11 +6,9 @@ Those live on the hosts' loop. The calls here block, and any other thread may ma
 import asyncio
 import os
 import time
-from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from dataclasses import replace
-from itertools import islice
 from pathlib import Path
 from threading import local
 from typing import TypeVar
@@ -23,15 +21,15 @@ from gridsieve.engine.cluster.holdings import AT_WORK
 from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts, kind_of_store
 from gridsieve.engine.cluster.inputs import Inputs
 from gridsieve.engine.cluster.joining import Joining
+from gridsieve.engine.cluster.log_reader import LogReader
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
 from gridsieve.engine.cluster.parting import NEEDED, Parting
 from gridsieve.engine.cluster.stores import open_store
 from gridsieve.errors import InputError, MachineError, Superseded
-from gridsieve.ledger.entries import Entry, Order, Segment, Start, Takeover, Verdict
-from gridsieve.ledger.log import Report, is_ended, read_segment
+from gridsieve.ledger.entries import Entry, Order, Start, Takeover, Verdict
+from gridsieve.ledger.log import Report
 from gridsieve.ledger.member import Duty, Member, Settings, read
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Damaged, Name
 from gridsieve.ledger.transport import TIMEOUT_S, Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mark import Mark
@@ -47,8 +45,7 @@ CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs
 CREW, CREW_OF_OWNERS = 8, 4
 _REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
 _THINNING_S = 2.0
-_READ_AHEAD = 8  # segments
-_LOOK_S, _RETRY_S = 0.05, 0.25
+_LOOK_S = 0.05
 
 Result = TypeVar("Result")
 
@@ -57,6 +54,7 @@ class Seat:
     """It has no thread, socket or file until ``join``, so that its user can fork first."""
 
     member: Member
+    logs: LogReader
 
     def __init__(
         self,
@@ -99,8 +97,6 @@ class Seat:
         self._joining: Joining | None = None
         self._running: Job[None] | None = None
         self._duties: tuple[object, dict[int, Duty]] = None, {}
-        self._fetches: list[Job[str | None]] = []
-        self._missed: dict[Name, float] = {}  # since when
 
     @property
     def has_joined(self) -> bool:
@@ -230,8 +226,7 @@ class Seat:
         """Its files may then be removed. The host still takes calls."""
         if self._running is not None:
             self._running.close()
-        for job in self._fetches:
-            job.close()
+            self.logs.close()
         self.loop.run(self._keeping.aclose())
 
     def close(self) -> None:
@@ -314,54 +309,6 @@ class Seat:
                 handing_over.is_done(max(0.0, deadline - time.monotonic()))
         return self.confirmed == self.count
 
-    def segment(self, writer: str, number: int) -> Segment:
-        return self.loop.run(read_segment(self.store, Name(writer, number)))
-
-    def counted_segment(self, writer: str, number: int) -> Segment:
-        """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
-        return self.loop.run(self._read_counted(Name(writer, number)))
-
-    def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
-        """Without the empty ones, with which a writer only shows that it lives."""
-        names = (Name(writer, number) for number in numbers)
-        reads = (self.loop.start(self._read_counted(name)) for name in names)
-        ahead = deque(islice(reads, _READ_AHEAD))
-        try:
-            while ahead:
-                if payload := ahead.popleft().result().payload:
-                    yield payload
-                ahead.extend(islice(reads, 1))
-        finally:
-            for job in ahead:
-                job.close()
-
-    def fetch(self, islands: Collection[int] | None) -> Job[str | None]:
-        """Begin to copy these islands' spans into this host's folder. It ends with what is lost."""
-
-        async def insist() -> str | None:
-            since = self._patience()
-            while True:
-                try:
-                    await self.store.fetch_spans(self._ledger, islands)
-                    return None
-                except Damaged as error:
-                    return str(error)
-                except OSError as error:
-                    if self._patience() > since + 2 * self.silence_s:
-                        return self.contacts.explain(error)
-                await asyncio.sleep(_RETRY_S)
-
-        self._fetches = [job for job in self._fetches if not job.is_done()]
-        self._fetches.append(job := self.loop.start(insist()))
-        return job
-
-    def length(self, writer: str, known: int = 0) -> int:
-        """How many segments its log has. A tombstone is none."""
-        length = self.loop.run(self.store.length(writer, known))
-        if length > known and self.loop.run(is_ended(self.store, writer, length)):
-            return length - 1
-        return length
-
     def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
         """It runs in a thread. What it raises is the caller's ``OSError``."""
         self.contacts.handlers[topic] = lambda body: asyncio.to_thread(handler, body)
@@ -393,17 +340,8 @@ class Seat:
         return own is not None and not _has_placed(self._ledger.entries[: own.joined])
 
     def _patience(self) -> float:
-        """A clock that stands still while the store does not answer, for as long as that shows."""
+        """After the verdict, nothing shows whether the store answers."""
         return time.monotonic() if self.has_verdict else self.member.answered_s
-
-    async def _read_counted(self, name: Name) -> Segment:
-        try:
-            return await read_segment(self.store, name)
-        except OSError as error:
-            since = self._missed.setdefault(name, self._patience())
-            if self._patience() > since + 2 * self.silence_s:
-                raise Damaged(f"the run has lost a part of a log: {error}") from None
-            raise
 
     async def _read(self) -> None:
         await read(self.store, self._ledger)
@@ -413,6 +351,8 @@ class Seat:
         self.store, self._spool, self._me, place, self._needs = await open_store(
             self._keeping, self.hosts, self.folder, self._ledger, self.contacts
         )
+        patience = self._patience, 2 * self.silence_s
+        self.logs = LogReader(self.loop, self.store, self._ledger, *patience, self.contacts.explain)
         if not self.alone:
             await self.contacts.listen(self._listening, self.address)
         return Joining(

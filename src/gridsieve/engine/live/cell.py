@@ -90,7 +90,9 @@ class Cell(PartThread):
         copies = 1 if self._seat.alone else _COPIES
         if self._dispatcher.has_rounds() and not self._has_room(part, epochs, first, copies):
             return
-        self._fetching = self._seat.fetch([at for at, duty in self.duties.items() if duty.base])
+        self._fetching = self._seat.logs.fetch(
+            [at for at, duty in self.duties.items() if duty.base]
+        )
         self._crew = Crew(host, part, Charter(epochs, list(crew), first))
         exits.callback(self._crew.close)
         self._dispatcher.forward = self._crew.post
@@ -260,7 +262,7 @@ class Cell(PartThread):
             raise Dismissed
 
     def _payloads(self, writer: str, numbers: range) -> Iterable[bytes]:
-        return self._insist(lambda: list(self._seat.payloads(writer, numbers)))
+        return self._insist(lambda: list(self._seat.logs.payloads(writer, numbers)))
 
     def _read_inbox(self) -> bool:
         """True if there is a break to report."""

@@ -20,14 +20,14 @@ def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
     """Enter the verdict. Call this again if the store was silent, or another entry came first."""
 
     def judge_here(islands: list[int]) -> dict[int, bytes]:
-        seat.fetch(islands).result()
+        seat.logs.fetch(islands).result()
         return judge.outcomes(islands)
 
     ledger = seat.ledger
     as_of = len(ledger)
     with suppress(OSError):
         seat.conclude(
-            conclusion.conclude(scenario, ledger, seat.counted_segment, judge_here), as_of
+            conclusion.conclude(scenario, ledger, seat.logs.counted_segment, judge_here), as_of
         )
 
 

@@ -84,7 +84,7 @@ class Logs:
         island = ledger.islands[number]
         spans, owner, epoch = list(island.spans), island.owner, island.epoch
         if owner is not None and (end := self._length(ledger.writers[owner])):
-            for progress in seat.segment(owner, end - 1).progress:
+            for progress in seat.logs.segment(owner, end - 1).progress:
                 if (progress.island, progress.epoch) == (number, epoch):
                     spans.append(Span(owner, end, progress))
         return spans
@@ -105,7 +105,7 @@ class Logs:
         state = IslandState(island, self._scenario.islands[island])
         for span in self.spans(island)[-1:]:
             numbers = range(span.reached.checkpoint, span.end)
-            for payload in self._seat.payloads(span.writer, numbers):
+            for payload in self._seat.logs.payloads(span.writer, numbers):
                 for frame in Payload.decode(payload).frames:
                     for saved in log.parcels(frame, {island}, rows=False)[0].saved:
                         if saved.island == island:
@@ -115,7 +115,7 @@ class Logs:
     def _newest_rows(self, island: int, span: Span, since: int) -> Iterator[Rows]:
         size = plant_size(self._scenario.islands[island])
         for number in reversed(span.segments):
-            frames = Payload.decode(self._seat.segment(span.writer, number).payload).frames
+            frames = Payload.decode(self._seat.logs.segment(span.writer, number).payload).frames
             logged = [one for frame in frames for one in log.decode(frame, {island}).rows]
             for rows in reversed([one for one in logged if one.node == PLANT]):
                 if rows.first_round + len(rows.data) // size > since:
@@ -128,7 +128,7 @@ class Logs:
         first = max(look.first, length - _RECALLED) if look.is_recall else look.first
         found = []
         for number in range(first, min(length, first + _AT_ONCE)):
-            segment = self._seat.segment(writer.id, number)
+            segment = self._seat.logs.segment(writer.id, number)
             found.append(self._glancer.at(segment, writer.index, look.with_rows))
             found[-1].number = number
         return found
@@ -138,7 +138,7 @@ class Logs:
             return writer.end
         if self.is_own(writer):
             return self._seat.confirmed
-        return self._seat.length(writer.id, known)
+        return self._seat.logs.length(writer.id, known)
 
 
 def _room(rows: Rows, span: Span) -> int:

@@ -1,0 +1,89 @@
+"""Any writer's segments from the run's store. The calls block, and any thread may make them."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+from gridsieve.engine.cluster.loop import Job, Loop
+from gridsieve.ledger.entries import Segment
+from gridsieve.ledger.log import is_ended, read_segment
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged, Name
+from gridsieve.records.mirror import Mirror
+
+_READ_AHEAD = 8  # segments
+_RETRY_S = 0.25
+
+
+@dataclass
+class LogReader:
+    loop: Loop
+    store: Mirror
+    ledger: Ledger  # the loop's own
+    answered_s: Callable[[], float]  # a clock that stands still while the store does not answer
+    lost_after_s: float  # by that clock
+    explain: Callable[[OSError], str]
+    _fetches: list[Job[str | None]] = field(default_factory=list)
+    _missed: dict[Name, float] = field(default_factory=dict)  # since when
+
+    def segment(self, writer: str, number: int) -> Segment:
+        return self.loop.run(read_segment(self.store, Name(writer, number)))
+
+    def counted_segment(self, writer: str, number: int) -> Segment:
+        """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
+        return self.loop.run(self._read_counted(Name(writer, number)))
+
+    def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
+        """Without the empty ones, with which a writer only shows that it lives."""
+        names = (Name(writer, number) for number in numbers)
+        reads = (self.loop.start(self._read_counted(name)) for name in names)
+        ahead = deque(islice(reads, _READ_AHEAD))
+        try:
+            while ahead:
+                if payload := ahead.popleft().result().payload:
+                    yield payload
+                ahead.extend(islice(reads, 1))
+        finally:
+            for job in ahead:
+                job.close()
+
+    def fetch(self, islands: Collection[int] | None) -> Job[str | None]:
+        """Begin to copy these islands' spans into this host's folder. It ends with what is lost."""
+        self._fetches = [job for job in self._fetches if not job.is_done()]
+        self._fetches.append(job := self.loop.start(self._fetch(islands)))
+        return job
+
+    def length(self, writer: str, known: int = 0) -> int:
+        """How many segments its log has. A tombstone is none."""
+        length = self.loop.run(self.store.length(writer, known))
+        if length > known and self.loop.run(is_ended(self.store, writer, length)):
+            return length - 1
+        return length
+
+    def close(self) -> None:
+        for job in self._fetches:
+            job.close()
+
+    async def _fetch(self, islands: Collection[int] | None) -> str | None:
+        since = self.answered_s()
+        while True:
+            try:
+                await self.store.fetch_spans(self.ledger, islands)
+                return None
+            except Damaged as error:
+                return str(error)
+            except OSError as error:
+                if self.answered_s() > since + self.lost_after_s:
+                    return self.explain(error)
+            await asyncio.sleep(_RETRY_S)
+
+    async def _read_counted(self, name: Name) -> Segment:
+        try:
+            return await read_segment(self.store, name)
+        except OSError as error:
+            since = self._missed.setdefault(name, self.answered_s())
+            if self.answered_s() > since + self.lost_after_s:
+                raise Damaged(f"the run has lost a part of a log: {error}") from None
+            raise
