@@ -35,6 +35,15 @@ No round may run before the epoch's checkpoint is synced. If the clock were set 
 The worker that fails says which it is, by the class of its error. On one machine without `--resume`, both end the run, since nobody could go on.
 SIGKILL counts as the machine's even for a user's plant, which may have used up the memory. That can take the hosts one after the other, but gives no wrong verdict.
 
+## An island that a host cannot take
+
+A survivor without the memory or disk for more islands used to leave with its own, and so did the next. One whose checkpoint the store had lost ended each host in turn with status 2.
+
+| case | choice | why not the other |
+|---|---|---|
+| No room | It enters `Decline`, and is passed over until it has given up an island. One that runs nothing else still leaves with the error. | If it only waited for room, an open-ended run would never use a host that has some. |
+| A lost checkpoint | It enters `Abandon`, and the verdict does not wait for that island. | An earlier checkpoint is of no use, since the rounds after it count and cannot run twice. |
+
 ## Ctrl-C on every host at once
 
 `srun` and `--timeout` signal all hosts. Had the others left at once, as one does that is signalled alone, host 0 would have lost the majority that its stop needs. So they wait 1.5 s for a stop, and stay if one comes.
@@ -67,5 +76,7 @@ All of this was on 4 cores of a machine that other work kept busy.
 - After a failure on another host, a cell could see the stop in the ledger before its clock had been given the new end. It then waited for a last round that was 50,000 rounds away. The first test of a policy that raises found that.
 - I kept the old rule that a host which leaves first finishes any round that a plant has begun. It was needless: such a row is void now, and the round is run again.
 - Cells checked the host's seat for errors themselves. That check also restarts dead ssh parts, so two threads could have started the same one. Only the launcher's thread makes it now.
+- A test ended an open-ended run on three hosts with SIGTERM, which now only makes host 0 leave. The two hosts that it had started ran on as a majority, long after the test had passed.
+- The new transport did not bind its connections to the host's address. On loopback they all came from 127.0.0.1, so a firewall between two hosts cut only their datagrams. A model that tested from outside noticed that after 265 runs.
 - With `--spread`, a host that left and came back stayed a spare for good, since a late host only relieved the overloaded. It now joins a crew that is short.
 - A cell that takes over needs room for its islands' whole past, as its judge reads that. My first check of the disk counted only the rounds to come.

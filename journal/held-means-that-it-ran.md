@@ -18,6 +18,15 @@ The old rule looked only at an outage that lasted into the last 20 rounds. [The 
 
 **Cost.** A killed host is back after 1.8 to 3 s in the tests, so nearly every restart of a plant's host now gives status 3.
 
+## How much takeovers may take
+
+On the ledger, the judge at first let each takeover skip 2 s, up to half of the run. It also never asked how long an epoch lasted, although `agreement` is not due in its first 200 rounds. So a made-up run that was resumed every 200 rounds was `held` without one such round.
+
+| question | choice | why not the other |
+|---|---|---|
+| May all gaps together pass 2 s? | Up to a tenth of the rounds. | With 2 s in all, an hour's soak fails at about its tenth kill. With the 5% that holds for missing rows, so would a run of 30 s with ten kills. |
+| When was too little judged? | If `agreement` was due in under a tenth of the rounds, and takeovers took over 1,000 from it. | Without the second condition, a trial of 300 rounds with one resume would be inconclusive. |
+
 ## One machine decides
 
 Votes go by a host's index. So an old host 0 with one other host, and its replacement with the third, each had two of three.

@@ -32,6 +32,19 @@ An event that finds all its nodes down with a helper runs late, [like one in a g
 
 The choice removed the moving of addresses, the incarnations in heartbeats and plant links, the choice of a backup, and the end of a run by heartbeat.
 
+## Time stops short of an event that needs a host
+
+Running an event late covered only a helper that was down, and only if all the event's nodes were on it.
+
+| option | outcome |
+|---|---|
+| Run it late after a freeze or a cut too. | A helper that is cut off has run its planned events, so each kind needs its own rule for what to repeat. Late events had already given two wrong verdicts. |
+| Void the rounds since a silent helper's last delivery, as for an owner. | No event could be missed, and a replay would be identical. But a cut between hosts would no longer reach the controllers, which is what `--spread` is for. |
+| **A host that misses another pauses before an event that needs that one.** | Chosen. The event then runs as planned, so the judge needs nothing new. |
+
+An event needs the hosts of the nodes that it names, and a liar needs one neighbor that hears it. A long event is held up only when 70 of its rounds are left. The pause ends after 1.75 times `--wait`, since one host of two fences nobody, and would else give up before its rounds are run.
+A helper that is cut off cannot know of an injected event, and runs past it. The owner has paused, so it then releases the cell, and the helper's later rounds are void. Strict time cannot pause, and keeps the late events.
+
 ## A frozen owner
 
 A frozen host used to skip to where its mates had got. For an owner that is an outage of the whole island, and 7 s of it left a run inconclusive that holds without `--spread`. It now runs those rounds late, as after a cut. Helpers could instead stand still without their owner, but they cannot tell its freeze from a cut of their datagrams.

@@ -24,7 +24,9 @@ The event still needs its round before it is entered, and only its islands' owne
 | The round comes from the owner's last segment. | That is a quarter of a second old, and the owner reads the ledger as often. So the lead would have to grow from 50 rounds to about 150. |
 | **Ask the owners,** enter the event, and ask again, which makes them read the ledger. | Chosen. The lead stays 50 rounds. An owner that does not answer gets the third way, with 200 rounds. |
 
-**A late event runs late.** Withdrawing it would need all its owners to agree. So one that is over when it arrives keeps its length from then on, as an event in a gap does. `inject` used to refuse an event that was saved late, although it then ran. Now it confirms it, and says when it begins. Only an island's last round can still keep an entered event from running, and `inject` then refuses.
+**A late event runs late.** Withdrawing it would need all its owners to agree. So one that is over when it arrives keeps its length from then on, as an event in a gap does. `inject` used to refuse an event that was saved late, although it then ran. Now it confirms it, and says when it begins. Only an island's last round can still keep an entered event from running.
+
+Such an event was refused, yet stayed in the ledger and left the run inconclusive. Now an owner that has been asked for its round enters a note one lead before its end, after which the ledger takes no event for those islands. It reads all earlier ones as it does so. Owners that nobody has asked enter nothing, which saves a large fleet an entry for each host. No round waits for the note, so an owner that is cut off from the store can still miss an event.
 
 A wrong guess: an owner whose cell had run its last round answered "too late". But a cell also ends when its islands are to move. It now answers so only at the scenario's end or after a stop.
 

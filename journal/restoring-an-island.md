@@ -30,3 +30,5 @@ That was wrong twice with `--spread`. The owner's disk moved the first round on,
 Then a model that tested from outside killed all hosts just after a lie. The owner's stores had isolations that were signed by helpers' nodes, whose own stores came from the log without them. So an island that was spread never goes on from a disk. All its stores come from the log, and the later rounds are run again.
 
 An event that fell wholly into the gap keeps its `at`, and gets a later end. Moving all of it would be wrong: it did run in the gap, and a store may hold the isolation. Only attacks and sensor faults count from that `at`, though. A cut that did so gave a false `stale broken`: its node had been heard meanwhile, on a helper whose log was lost. The workers get it as an order, so it is on the tape. A hijack is not prolonged past its reinstatement.
+
+No controller lies while it joins. So a hijack of three rounds that ran late told nothing, and 4 of 4 such runs were inconclusive after one kill. An attack now gets what it lacks of its first 50 rounds, counted from 10 rounds after the epoch's start.

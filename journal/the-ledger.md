@@ -8,7 +8,7 @@ No fact of a run on many hosts is ever final. Hosts act, and `gather` later work
 ## The model
 
 - A **store** creates a name if it is absent, and gets one. The first value stands for ever. "Absent" may be out of date, so only a create decides anything.
-- The **ledger** is a numbered series of entries: `Start`, `Join`, `Order`, `Takeover`, `Break`, `Release`, `End`, `Fence`, `Strand`, `ChangeVoters` and `Verdict`. A host checks its entry against all before it, and checks again if another comes first.
+- The **ledger** is a numbered series of entries: `Start`, `Join`, `Order`, `Takeover`, `Break`, `Release`, `End`, `Decline`, `Abandon`, `Fence`, `Strand`, `ChangeVoters` and `Verdict`. A host checks its entry against all before it, and checks again if another comes first.
 - A **writer** is one life of a host in the run. Its **log** is a numbered series of segments. Each is synced locally, and then published.
 - An island has one **owner** in each **epoch**. The entry that closes an epoch names its segments and rounds, and `Island.spans` lists them. Nothing else counts.
 - To **fence** a writer is to put a tombstone in the place of its next segment. A host does that to the writer before it on a ring after `wait_s` of silence, to its own earlier lives at once, and to itself when it leaves. A resume is nothing more.

@@ -88,7 +88,7 @@ Another model that wrote none of it read the changes to the tests and to the jud
 | `misled`, beside two false watchers | It is the controller's own rule for being outvoted. It needs more liars than the assumptions allow, and the node's own word. It is wider than two worlds: it holds even if honest watchers outnumber the liars, and its test shows only that both worlds give a mark. Such marks are no longer false alarms in the 10 rounds after the assumptions are back. |
 | The cause `step` for a trip | It let a lie pass `safe`. [That is mended](protection.md#the-judge). |
 | The cause `held` for the trip of a liar's own converter | A lie in messages alone can trip that one and pass, while the voltage stays inside its limits. |
-| An island may be away for 2 s in each takeover, and not in all together. | A run that is resumed often can be `held` with up to half of its rounds unrecorded. A load that steps in such a gap counts as run. |
+| An island may be away for 2 s in each takeover, and not in all together. | A run that is resumed often can be `held` with up to half of its rounds unrecorded. A load that steps in such a gap counts as run. [The first is mended](held-means-that-it-ran.md#how-much-takeovers-may-take). |
 
 ### Planted bugs
 
@@ -102,4 +102,4 @@ Each was run against the test files of its own code, and not the whole suite.
 | gathering | 7 | 4 | 4 |
 | protection and its causes | 8 | 5 | 5 |
 
-No test notices a cell that starts its rounds before its first checkpoint is synced.
+No test noticed a cell that starts its rounds before its first checkpoint is synced. One does now.

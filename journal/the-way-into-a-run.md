@@ -52,5 +52,4 @@ Seeds 300,000 to 307,999 broke no invariant. Half of the restarts now keep their
 ## Not done
 
 - Hosts' disks hold each log three times in SQLite, and once more on its owner. The cost of that in writes was not measured under a large fleet.
-- An island whose newest checkpoint is lost ends every host that takes it, with status 2. `gather` then gives the verdict. An entry that gives such an island up would be better.
 - The earlier figures of real machines, in [their journal](real-machines.md), are of the old protocol.
