@@ -54,6 +54,7 @@ A frozen host used to skip to where its mates had got. For an owner that is an o
 One request carries all that the helper lacks, and the answer all that the owner lacks. So a lost or repeated call needs no rule. A helper encodes its own frames, and the owner logs them as they are.
 
 A round counts once every helper that is in touch has delivered it, so a takeover finds all stores as of one round. After 3 s the owner goes on without a silent one, as its plants do. That helper's frames come late or never. If it is fenced within those 3 s, the island goes on from its last delivery, and no controller misses a round.
+At first the owner also went on without a helper whose calls timed out while its heartbeats passed. On an overloaded machine, one kill then took 288 rounds that others had heard. Time now waits once a helper that is heard owes 1.2 s of records.
 The ledger cannot see a cut between just two hosts. So an owner gives a helper up by itself after twice `--wait`, counted only while the store answers. Else a cut of all hosts would cost every helper its records.
 
 ## A fenced host may still be heard

@@ -17,7 +17,7 @@ The old protocol had a roll call, meetings, backups, a collector and votes for t
 | May a host that leaves in good order take its vote away? | No. It stays, within its 5 s, until others hold its votes and its logs. | Then one host of two could finish alone, as it could before. But hosts that get notice in turn would leave the run on the last one's disk. If that is wiped, a majority of the disks is there and has no verdict. |
 | When does a host give up on a silent store? | After twice the wait, and only once its rounds have stood still for one. | I first asked whether it had reported all its islands as ended. A cell reports that only once its last rows are confirmed, so the survivor of two hung for ever. |
 | When is a segment lost? | Once the store has answered for twice the wait without it. | At once is wrong on NFS, and in a partition. Never, as I had it, hung a run whose store had lost one file. |
-| What if a log loses both other keepers, and its writer lives? | The writer enters its own `Fence` without a tombstone, and joins anew. | Nobody else can fence it, so it was stranded, and its islands were lost on a sound host. A reader may have shown one more segment than the writer knew to be confirmed. Its rounds are then run again. |
+| What if a log loses both other keepers, and its writer lives? | The writer enters its own `Fence` without a tombstone, and joins anew. | Nobody else can fence it, so it was stranded, and its islands were lost on a sound host. A reader could then show one more segment than the writer knew to be confirmed. I took that for too rare to matter, until a model that tested from outside lost shown marks so. A reader now leaves out the newest segment of another's open log. |
 | When does a log move to other keepers? | Once a quorum of them has just answered. | It went by the ledger alone. With two neighbors dead and not yet fenced, one more fence moved a sound host's log onto them, and then the next host's. A test of real seats showed that once in about 20 runs. |
 | Does a voter count after a restart? | If its machine's memory shows that its disk has forgotten nothing. Each write leaves a random token in the database, and then in a file in `/dev/shm`. | At first a restarted voter counted only once every voter answered. A model that tested from outside lost one host of three, restarted another, and could not get it back in. Trusting the disk alone gives a name two values, as the simulation shows. A counter in the token's place would let two copies of one disk pass for each other. |
 | What is `--wait` by default? | 60 s for a start, and 30 s of silence in a run. | The target is a minute until the islands run again. One figure of 30 s would refuse slow plants that start today. |

@@ -6,7 +6,7 @@ from test_live_dispatcher import enter, fleet  # noqa: F401
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import news
-from gridsieve.ledger.entries import Release
+from gridsieve.ledger.entries import Fence, Release
 from gridsieve.records.observations import Behind, Contact, Isolated, Mishap, OrderPosted
 from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event
@@ -37,10 +37,24 @@ def test_an_isolation_waits_until_its_round_counts(hosts, answers):
     first, second, third = hosts
     second.answers = answers
     second.log(1, 100, isolation(100))
+    second.log(1, 100)
     assert first.told(Isolated) == second.told(Isolated) == []
+    second.log(1, 101)
     second.log(1, 101)
     assert first.told(Isolated) == second.told(Isolated) == [isolation(100)]
     assert third.told(Isolated) == []
+
+
+@pytest.mark.parametrize(("end", "told"), [(1, []), (2, [90])])
+def test_a_segment_that_its_writer_may_take_for_unconfirmed_waits_for_the_ledger(hosts, end, told):
+    first, second, _ = hosts
+    second.answers = False
+    second.log(1, 50)
+    second.log(1, 100, isolation(90))
+    assert first.told(Isolated) == []
+    reached = second.fleet.logs[second.writer][end - 1].progress
+    first.ledger.apply(Fence(second.writer, second.writer, end, reached))
+    assert [one.round for one in first.told(Isolated)] == told
 
 
 @pytest.mark.parametrize(("first_round", "told"), [(100, [90]), (110, [90, 105])])
@@ -108,6 +122,7 @@ def test_a_host_0_that_restarts_downloads_only_the_end_of_a_silent_hosts_log(hos
     for rounds in range(30, 1000, 10):
         second.log(1, rounds, orders=1)
     second.log(1, 1000, isolation(990), orders=1)
+    second.log(1, 1000, orders=1)
     second.answers, again = answers, first.fleet.join(0)
     assert [one.round for one in again.told(Isolated)] == told
     assert [one.kind for one in again.told(Mishap)] == (["cut", "trip"] if answers else [])
@@ -119,6 +134,7 @@ def test_it_may_recall_a_cell_that_had_more_hosts_than_its_command_names(hosts):
     for rounds in range(30, 1000, 10):
         second.log(1, rounds, names_its_crew=rounds == 30)
     second.log(1, 1000, Behind(985, 2, 5.0), isolation(990), names_its_crew=False)
+    second.log(1, 1000, names_its_crew=False)
     second.answers = False
     assert [one.round for one in first.fleet.join(0).told(Isolated)] == [990]
 

@@ -183,15 +183,17 @@ def test_an_owner_that_was_frozen_for_less_than_the_wait_skips_no_round(crew):
 
 
 @pytest.mark.serial
-def test_records_that_a_cut_has_held_up_come_later(crew, patched, tmp_path):
-    first, *_ = crew(second=patched(NO_ANSWERS))
+def test_records_that_a_cut_has_held_up_come_later(crew, patched, mishaps, tmp_path):
+    first, *_ = crew(second=patched(NO_ANSWERS) | mishaps.env())
     (tmp_path / "cut").touch()
+    mishaps.cut.touch()
     first.logs(first.logged() + 200)
     event = operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.1}).event
     first.logs(event.at + 10)
     helpers = (one for key, one in log.index([first.out]).items() if key.seat == 1)
     assert max(one.outline().rounds for one in helpers) < event.at - 100
     (tmp_path / "cut").unlink()
+    mishaps.cut.unlink()
     assert len(finish(first, 0)) == 1 and not missing(first)
 
 
@@ -202,9 +204,9 @@ def test_a_helper_that_only_its_owner_cannot_reach_is_left_out(crew, patched, tm
     first.says("host 1 (127.0.0.2) does not answer this one")
     first.logs(first.logged() + 100)
     operator.stop(first.out)
-    first.ends(3)  # that host was heard in rounds of which no log has its rows
-    assert [reason.partition(" ran from")[0] for reason in first.reasons] == ["127.0.0.2"]
+    first.ends(0)
     assert missing(first).keys() == SECOND_HOSTS
+    assert all(len(lacked) * 0.02 <= 2 for lacked in missing(first).values())
     assert all(first.manifest["rounds_run"] - 1 in first.rounds_of(node) for node in NODES)
 
 

@@ -167,7 +167,8 @@ class Cell(PartThread):
                 self._is_over = True
                 break
             is_needed = absences.stop_time(group.clock, self._crew.untold())
-            group.clock.pause(is_needed or not self._seat.has_room())
+            is_ahead = self._crew.is_far_behind(group.clock, supervision.rounds)
+            group.clock.pause(is_needed or is_ahead or not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
             self._crew.follow(group.clock)

@@ -23,10 +23,12 @@ from gridsieve.engine.live.processes.mates import PATIENCE_S
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, Status
 from gridsieve.engine.live.startup import LEAD_S
+from gridsieve.records.history import last_moments
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Saved
 
 _CALL_S = 0.1  # between two calls, unless there is news for the helper
+_UNDELIVERED = 0.6  # of the rounds that a failure may take. The rest is for time to stop in.
 _NETWORK_LEAD_S = 0.8  # for the time of the start to reach every helper through some loss
 
 
@@ -141,6 +143,12 @@ class Crew:
                 recorder.add_frames(delivery.frames, helper.nodes, delivery.rounds)
                 helper.rounds = math.inf if delivery.is_last else delivery.rounds
         return min((one.rounds for one in self._helpers if one.is_in_touch()), default=math.inf)
+
+    def is_far_behind(self, clock: SharedClock, rounds: int) -> bool:
+        """Whether a helper that is heard here would take too many rows with it, if it failed."""
+        most = _UNDELIVERED * last_moments(clock.period)
+        heard = (one for seat, one in enumerate(self._helpers, 1) if not clock.shunned >> seat & 1)
+        return any(rounds - helper.rounds > most for helper in heard)
 
     def is_awaited(self, is_patient: bool) -> bool:
         """Whether a helper may yet deliver records. Only the patient wait for a silent one."""

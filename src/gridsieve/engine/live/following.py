@@ -124,7 +124,13 @@ class Logs:
                     return
 
     def _read(self, writer: Writer, look: Look) -> list[Glance]:
+        """A writer that gives its log up ends it where it has heard of the last confirmation.
+
+        Only the next segment, or the ledger, shows that it has heard of the newest one's.
+        """
         length = self._length(writer, look.first)
+        if writer.end is None and not self.is_own(writer):
+            length -= 1
         first = max(look.first, length - _RECALLED) if look.is_recall else look.first
         found = []
         for number in range(first, min(length, first + _AT_ONCE)):
