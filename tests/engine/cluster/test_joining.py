@@ -312,11 +312,11 @@ def test_nobody_waits_for_ever_for_a_segment_that_the_store_has_lost(shared, tmp
     shared.close(first)
     (tmp_path / "store" / first.writer / "0" / str(last - 1)).unlink()
     (second,) = shared.join(shared.seat(0, 1, resumes=True, wait_s=2.0))
-    fetching = second.fetch([0])
+    fetching = second.logs.fetch([0])
 
     def read():
         with suppress(OSError):
-            second.counted_segment(first.writer, last - 1)
+            second.logs.counted_segment(first.writer, last - 1)
 
     with pytest.raises(Damaged, match="lost a part of a log"):
         wait_for(read)
