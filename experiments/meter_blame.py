@@ -2,8 +2,8 @@
 
     python experiments/meter_blame.py FIRST LAST
 
-Each seed draws a site, and runs it twice. In one run the busbar truly moves, and a far end hides
-that. In the other the meter's voltmeter breaks. See journal/a-meters-witnesses.md.
+Each seed draws a site, and runs it three times. The busbar truly moves or swings, and a far end
+hides that. Or the meter's voltmeter breaks. See journal/a-meters-witnesses.md.
 """
 
 import sys
@@ -63,19 +63,24 @@ def broken_meter(draw, at):
     return [event(at, "sensor", "m", sensor="voltage", fault=fault, size=size), *steps]
 
 
+def hidden_swing(draw, at):
+    lie = {"attack": "spoof", "voltage": draw.uniform(0.02, 0.07), "every": draw.choice([2, 2, 3])}
+    return [event(at, "hijack", "a", **lie), event(0, "link", "m", loss=draw.choice([0.05, 0.2]))]
+
+
 def trial(seed):
     draw = Random(seed)
     at = draw.randint(100, 180)
     tables = {"seed": seed, "rounds": at + 170, "island": [site(draw)], "network": {"loss": 0.05}}
-    healthy, broken = (
+    moved, broken, swung = (
         attempt(gridsieve.build(tables | {"event": events(draw, at)}))
-        for events in (hidden_move, broken_meter)
+        for events in (hidden_move, broken_meter, hidden_swing)
     )
-    return seed, healthy.false_alarms > 0, broken.promises["caught"] == "broken"
+    return seed, moved.false_alarms, swung.false_alarms, broken.promises["caught"] == "broken"
 
 
 if __name__ == "__main__":
     results = list(workers.each(trial, range(*map(int, sys.argv[1:3])), min(workers.cores(), 6)))
-    for column, name in enumerate(["a false alarm", "`caught` broken"], 1):
+    for column, name in enumerate(["alarms for a move", "for a swing", "`caught` broken"], 1):
         seeds = sorted(result[0] for result in results if result[column])
         print(f"{name} in {len(seeds)} of {len(results)}:", *seeds)

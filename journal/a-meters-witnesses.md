@@ -37,6 +37,19 @@ One had false alarms, of [another kind](bugs/a-fading-island-called-its-voltmete
 The price should be a later mark if a voltmeter breaks while its meter is paused and a far end truly moves, until that end's next word. These runs do not draw that.
 A meter with one far end [can still be misled](bugs/a-far-end-hides-a-sag-from-a-meter.md), under any rule.
 
+## A bus that swings
+
+A meter also takes a voltage that leaps back and forth for its own noise, once a far end disputes it and none has leapt in the same rounds. A `spoof` in every other round truly swings the grid, and disputes it. That broke `stale` in fuzzed seed 140002956.
+A far end's leap showed only in words of two rounds in a row. One that is no neighbor speaks once a turn, and at 20% loss even a neighbor has gaps as long as the seven leaps take.
+
+| a far end that agrees, and has moved since its last word, bears the meter out | the seed's three meters |
+|---|---|
+| for a turn, or until its next word | All still blamed themselves. The next word often falls on the same phase of the swing. |
+| **for two turns, or until it disagrees** | None did that had heard a healthy far end since the start. |
+
+On 600 new seeds of `meter_blame.py`, from 5,000, runs with a false alarm in a swing fell from 60 to 2. In both that are left the swing has a period of 3, which divides the turn of 27, so the only healthy far end never shows a move.
+The price is one more break of `caught`, 3 against 2: noise that began just after a load step was marked 2 rounds late.
+
 ## The rule in full
 
 A meter has no droop line. It calls itself `faulty` if it disagrees with a far end, and its own voltage has moved in a way that neither that end nor the line's current explains:

@@ -82,7 +82,7 @@ The drawn splits above passed from the first run on. The fuzzer's found four fau
 A section with neither source nor load also floated at nominal on the static plant, since any voltage solves it. It is now at 0.
 
 Later, 5,000 seeds from 140000000 ran under a3b90305's controller and under that of f1b457b2, with the same attacks and judge. The old one failed in 150, and the new one in those and three more.
-Each of the three opens a line that splits nothing, and share estimates part: by 0.0050, 0.0052 and 0.014. I did not trace them. Neither controller broke `range`, `hold` or `durable`. Both broke `stale` in seed 140002956, where meters beside two spoofers call themselves `faulty`.
+Each of the three opens a line that splits nothing, and share estimates part: by 0.0050, 0.0052 and 0.014. They are chance. A contact that changes makes its watchers sign out of turn, which shifts all later readings. With 20 new seeds for each of those scenarios, 23 of 60 runs failed, and 25 with no contact wired. Neither controller broke `range`, `hold` or `durable`. Both broke `stale` in seed 140002956, where meters beside two spoofers called themselves `faulty`. [That is mended](a-meters-witnesses.md#a-bus-that-swings).
 
 ## An attack search
 

@@ -94,6 +94,20 @@ def test_one_word_of_a_far_end_that_it_moved_too_stands_until_its_next(current, 
     assert blamed != moved
 
 
+@pytest.mark.parametrize("swings", [True, False])
+def test_a_far_end_that_speaks_once_a_turn_bears_out_a_swing_that_another_hides(swings):
+    meter, sensors = between_two_far_ends()
+    read = [1 + round * 1e-7 + 0.02 * (round % 2) * (round >= AT) for round in range(AT + 150)]
+    for round in range(2, len(read)):
+        sensors.sense(Sample(round, read[round], round * 1e-7, 1.0, 1.0, [-0.1, -0.1], True, True))
+        meter.compare(0, round - 2, 1 + round * 1e-7)
+        if (date := round - 2) % 27 == (AT + 1) % 27:
+            meter.compare(1, date, read[date] if swings else 1 + round * 1e-7)
+        blamed = meter.fails(round)
+        assert not (blamed and swings)
+    assert blamed != swings
+
+
 def test_no_meter_blames_itself_as_its_island_collapses_beside_a_liar():
     case = add_hardware(generate_wide(97100852))
     case.rounds, case.events = 300, fitting(case.events, 300)

@@ -62,6 +62,8 @@ class End:
         self._bore_out = False  # that agreed, and the two ends had moved alike
         self.disagreed_at: i64 = NEVER
         self.leapt_at: i64 = NEVER
+        self._moved_at: i64 = NEVER  # along with the meter, and they have agreed ever since
+        self._turn_rounds = site.grid.turn_rounds
         self._blamed = False  # the meter, which alone had moved when they disagreed
         self._blamed_at: i64 = NEVER
         self._back_at: i64 = NEVER  # when the meter was last near the anchor
@@ -101,7 +103,9 @@ class End:
         alike = self._moved_alike(now)
         self._note(now, agrees and alike)
         if not agrees:
-            self.disagreed_at = now.date
+            self.disagreed_at, self._moved_at = now.date, NEVER
+        elif last.date > NEVER and abs(now.far - last.far) > blur:
+            self._moved_at = now.date
         if now.date == last.date + 1 and abs(now.far - last.far) > blur:
             self.leapt_at = now.date
         if self._blamed:
@@ -133,6 +137,10 @@ class End:
             return NEVER
         is_still = self._move_from(self._word, near, current) <= self._blur
         return round if is_still else self._word.date
+
+    def was_still(self, since: i64) -> bool:
+        """A swinging far end may tell of it only once a turn, and one such word may not show it."""
+        return max(self.leapt_at, self._moved_at + 2 * self._turn_rounds) < since
 
     def skip(self, rounds: i64) -> None:
         """The meter was paused so long. No far end could bear it out then, so no move lasted."""
@@ -315,6 +323,6 @@ class MeterCheck:
         since = self._reversals[0]
         disputed_at = max([self._doubted_at, *[end.disagreed_at for end in self._ends]])
         disputed = disputed_at >= since - _PASSING_ROUNDS
-        starts = disputed and all(end.leapt_at < since for end in self._ends)
+        starts = disputed and all(end.was_still(since) for end in self._ends)
         self._noisy = round - since <= _PASSING_ROUNDS and (self._noisy or starts)
         return self._noisy
