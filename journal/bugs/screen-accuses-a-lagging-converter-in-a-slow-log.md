@@ -1,6 +1,6 @@
 # `screen` accuses a healthy converter that lags, in a slow log
 
-**Mended** for the most part. A tester, a model, kept every tenth row of `four-bus` with `lag_ms = 30`. One sample after the load step was called off its droop line, in 3 of my 6 seeds. 0.4.0 has it too.
+**Mended.** A tester, a model, kept every tenth row of `four-bus` with `lag_ms = 30`. One sample after the load step was called off its droop line, in 3 of my 6 seeds. 0.4.0 has it too.
 
 **Cause.** A step of the log counts as a round, so a row's setpoint is taken to have stood since the row before. It may have moved just before the poll.
 
@@ -16,6 +16,7 @@
 
 The move from the row before was not enough, as a setpoint overshoots after a step. With dynamics there was no false accusation in 48 such runs, and the same allowance lost 8 of 41 finds in the slowest logs, so it does not apply there.
 
-**Open.** I did not trace the one that is left. A setpoint that swings out and back between two rows would look just so.
+**The rest.** What was left were rows in a swing that the setpoints on either side do not show, above all a log's first row. The converter's own readings cannot tell that from a false sample. But a swing moves the whole grid, and a false sample does not.
+So a lone miss now counts only where the other nodes' voltages show the grid at rest. In 900 logs of 60 new runs, with a row for every 10, 25 or 50 rounds, false accusations fell from 34 to 0. Finds of faults of 25 to 100 rounds fell from 411 to 385 of 450, all in the two slower logs.
 
 **Test.** `test_nor_a_converter_that_lags_in_a_slow_log`.

@@ -252,3 +252,14 @@ def test_nor_a_converter_that_lags_in_a_slow_log(tmp_path):
         rows = pd.read_parquet(readings(scenario, tmp_path / str(seed))[1])
         rows.query("round % 10 == 0 and 200 < round").to_parquet(tmp_path / "log.parquet")
         assert not screen(scenario, tmp_path / "log.parquet").findings
+
+
+def test_nor_one_whose_row_falls_into_a_swing_but_a_lone_false_sample_at_rest_shows(tmp_path):
+    grid = {"rounds": 400, "island": [{"name": "i", "controllers": 6}]}
+    grid["converters"] = {"lag_ms": 60}
+    rows = pd.read_parquet(readings(grid, tmp_path)[1]).query("round % 50 == 10")
+    rows.to_parquet(log := tmp_path / "log.parquet")
+    assert not screen(grid, log).findings
+    rows.loc[(rows["round"] == 310) & (rows["node"] == "i/2"), rows.filter(like="voltage").columns[0]] *= 1.03
+    rows.to_parquet(log)
+    assert [one.node for one in screen(grid, log).findings] == ["i/2"]

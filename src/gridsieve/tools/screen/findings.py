@@ -275,9 +275,11 @@ class _IslandScreen:
         """The usual step between these times counts as a round."""
         step_s, columns = self._step_s([self._seconds[times]]), [one[times] for one in columns]
         rounds = _rounds(self._seconds[times], step_s)
+        may_lag = np.zeros(len(times), bool)
         if not site.grid.dynamic and 1000 * step_s > 1.5 * self._scenario.round_ms:
             quick = self._site(site.index, self._scenario.round_ms / 1000, settled=False)
             columns[2] = _followed(quick.make, *columns[:3])
+            may_lag = self._in_motion(site, times) & (quick.make.lag > 0)
         unsound = _unsound(self._site(site.index, step_s, settled=False), rounds, columns)
         if step_s > _settling_s(site):
             # That test smooths over samples, however far apart. It says whether, and this one when.
@@ -286,7 +288,20 @@ class _IslandScreen:
         elif 1000 * step_s > 1.5 * site.grid.round_ms:
             # Its setpoint may have moved just before the poll, so a lone sample shows nothing.
             unsound &= _near(unsound, 1, 1) > 1
+        unsound &= ~may_lag | (_near(unsound, 1, 1) > 1)
         return np.asarray(times[unsound])
+
+    def _in_motion(self, site: Site, times: Array) -> Array:
+        """The rows that other nodes' voltages do not show to be at rest, as none can the first.
+
+        Its setpoint may have swung out and back before one of those, however little it shows.
+        """
+        moving = np.arange(len(times)) == 0
+        for other in self._sites:
+            if other is not site:
+                voltage = _bridged(self._values(Signal(other.name, "voltage")))[times]
+                moving |= _moves(voltage) > 2 * other.make.accuracy.voltage_tolerance(0.0)
+        return np.asarray(moving)
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[Signal, int, int, int, bool]]:
         """A line's current, both ends, the time, and whether the readings miss Ohm's law."""
@@ -355,13 +370,18 @@ def _bridged(values: Array) -> Array:
     return np.asarray(np.interp(np.arange(len(values)), known, values[known]))
 
 
+def _moves(values: Array) -> Array:
+    """By row: the greater of the changes from the row before, and to the next."""
+    changes = np.abs(np.diff(values, prepend=values[:1], append=values[-1:]))
+    return np.asarray(np.maximum(changes[:-1], changes[1:]))
+
+
 def _followed(make: Make, voltage: Array, current: Array, setpoint: Array) -> Array:
     """Of the references that a converter which lags may have, the nearest to each row's readings.
 
     Between two rows a setpoint is unknown. Its moves on both sides show how far it may have swung.
     """
-    moves = np.abs(np.diff(setpoint, prepend=setpoint[:1], append=setpoint[-1:]))
-    behind = make.lag * np.maximum(moves[:-1], moves[1:])
+    behind = make.lag * _moves(setpoint)
     return np.asarray(np.clip(voltage + make.droop * current, setpoint - behind, setpoint + behind))
 
 
