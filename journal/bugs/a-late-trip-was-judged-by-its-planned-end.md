@@ -10,4 +10,5 @@ So the judge saw no trip, beside a converter that flagged its limit. One machine
 **Mend.** The conditions take both ends from the hit. The test holds an order back until its event is over. It fails without the mend for a `trip` and for a `limit`.
 With the same delay, a `cut`, a `sensor` fault and two kinds of `hijack` gave no false break.
 
-**Left.** The duty to catch a plain lie of a `spoof` still ends in the event's planned round.
+**Of the same kind.** The duty to catch a plain lie of a `spoof` ended in the event's planned round too. All rules now ask the hit when it lasts and when it lies.
+A late hijack or sensor fault kept its planned beginning, in case its node had run on unlogged. The other hosts' logs say whether they heard that node then, so only that keeps it.

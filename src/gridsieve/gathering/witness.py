@@ -107,9 +107,11 @@ class Witness:
             return True
         later = (life for life in self.lives if (life.successor or NEVER) > first)
         due = [life for life in later if life is self.lives[0] or life.first_round < until]
-        if any(life.heard is None for life in due):
-            return True
-        heard = Spans(span for life in due for span in life.heard or ())
+        return any(life.heard is None for life in due) or self.was_heard(first, until)
+
+    def was_heard(self, first: int, until: int) -> bool:
+        """Whether another machine may have got a message that it sent in these rounds."""
+        heard = Spans(span for life in self.lives for span in life.heard or ())
         return bool(heard.widened(0, TIMELY_ROUNDS).within(first, until))
 
     def faults(

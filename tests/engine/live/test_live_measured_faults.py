@@ -338,12 +338,25 @@ def test_an_event_that_runs_late_hits_for_as_long_as_it_was_prolonged(do):
 
 
 @pytest.mark.parametrize("injected", [[], [0]])
-@pytest.mark.parametrize(("keys", "begins"), [({"do": "cut"}, 620), (hijack(0, A), 500)])
-def test_only_an_attack_counts_from_before_it_ran_late(keys, begins, injected):
+@pytest.mark.parametrize(
+    ("keys", "silent_from", "begins"),
+    [
+        ({"do": "cut"}, 550, 620),
+        (hijack(0, B), 550, 500),
+        (hijack(0, B), 450, 620),
+        ({"do": "sensor", "sensor": "voltage", "fault": "dead"}, 550, 500),
+        ({"do": "sensor", "sensor": "voltage", "fault": "dead"}, 450, 620),
+    ],
+)
+def test_a_late_attack_or_fault_counts_from_its_plan_only_if_its_node_was_heard_then(
+    keys, silent_from, begins, injected
+):
     """Its node was down with a helper. That may have run on unlogged, and been heard."""
-    event = keys | {"at": 500, "until": 600, "nodes": [A]}
-    lives = life(0, obeyed(500, 0), Prolonged(620, 0, 0, 720)), life(1, obeyed(500, 0))
-    assert rounds_of(derive(*lives, events=[event], injected=injected)) == [(0, begins, 720)]
+    event = keys | {"at": 500, "until": 600, "nodes": [B]}
+    owner = life(0, obeyed(500, 0), Prolonged(620, 0, 0, 720), *missed(1, (silent_from, 620)))
+    helpers = life(1, rounds=440, end=None, successor=620), life(1, obeyed(620, 0), first=620)
+    found = derive(owner, *helpers, events=[event], injected=injected)
+    assert rounds_of(found) == [(0, begins, 720)]
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
