@@ -44,7 +44,7 @@ FAULTS = ("killed", "frozen", "given notice", "wiped", "restarted", "host 0 kill
 
 
 def fuzzed(seed, scratch):
-    plan = recording.rehearsed(fuzz.generate(seed, POLICIES[seed % len(POLICIES)]), 1)
+    plan = recording.rehearsed(fuzz.generate(seed, POLICIES[seed % len(POLICIES)]), "virtual", 1)
     frames, host = frames_of(plan, scratch / "run"), Host(scratch / "host", plan)
     if (draw := random.Random(seed)).random() < 0.5:
         segments = as_live(frames, plan)

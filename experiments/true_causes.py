@@ -1,6 +1,6 @@
 """The figures of journal/true-causes.md: python experiments/true_causes.py SEED...
 
-Each unsafe round of the fuzzer's seeds is put to a linear program on the stated circuit. It asks
+Each unsafe round of the fuzzer's seeds is put to a linear program on the true circuit. It asks
 whether any setpoints of the free converters would have kept the section inside all of its limits.
 """
 
@@ -32,7 +32,7 @@ def room(chunk, flow, at):
 def room_from(chunk, flow, at, start):
     """Each converter that is not free stays on its droop line, or at its limit, as at `start`."""
     grid, limits, row = chunk.setting.grid, chunk.setting.case.settings.limits, flow.rows[at]
-    now, free, droop = chunk.loads.conditions, flow.free[at], grid.sheet.droop
+    now, free, droop = chunk.loads.conditions, flow.free[at], grid.droop
     buses, size = flow.buses[at] & grid.is_bus, len(free)
     power, current, resistance = (kw[row] * buses for kw in now[:3])
     width, voltage = len(buses), np.full(len(buses), start)
@@ -70,8 +70,8 @@ def room_from(chunk, flow, at, start):
 def trial(seed):
     rounds = Counter()
 
-    def counting(chunk, what, out):
-        found = causes.causes(chunk, what, out)
+    def counting(chunk, what, lasted):
+        found, out = causes.causes(chunk, what, lasted), lasted > 0
         for flow in flows(chunk, np.flatnonzero(out.any(axis=1))[::SAMPLED] + chunk.new.start):
             for at, row in enumerate(flow.rows - chunk.new.start):
                 left = room(chunk, flow, at)

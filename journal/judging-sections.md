@@ -45,6 +45,9 @@ Beside that, `watchers` had not counted a `byzantine` that signs false contacts,
 
 After these mends, 1,300 of those drawn runs had no failure of `stale` and no false alarm.
 
+That exception, `misled`, was at first wider than those two worlds: any compromised far end would do, even one whose voltage is true, if the island was outside the assumptions anywhere.
+Now the judge asks what the node itself must: do more nodes tell false voltages or contacts against it than can all be compromised?
+
 ## The duty to name a feigned opening
 
 The design asked that a lie about two lines which carry current be named. That cannot be kept: two far ends that share no neighbor may both be the liars.

@@ -69,3 +69,14 @@ It commands its breaker by a setpoint that no converter could take, so no wire o
 
 Most of those 120 do not fail without the new keys: trips and ramps take a grid near an overload, where the controller is known to be weak.
 Thirteen trips without a cause were read round by round. Nine were overshoots in start-up or drifts beside liars and broken sensors, which equal shares would have spared. Three were marginal, and one was a step that had been measured against start-up's transient, which is mended.
+
+## A liar's own converter
+
+The trip of a converter that is not free had the cause `held` unless its voltage was near a limit. So under plain averaging a lie of twelve rounds could drag the others down, trip the liar's own converter, and pass `safe`.
+
+Putting that converter on its droop line in the fair flow is not enough, as its own controller has raised the setpoint in answer to the sag. So a liar counts as free while its controller steers it. The records show whether a plug-in's attack has moved the setpoint.
+
+That alone made a test of another lie pass: with the liar sharing too, equal shares gave 72 A of a setting of 75, and 0.95 of the setting had been enough for `overload`. That margin stands for the tolerances of `agreement`, so it now applies only to a grid that is within them.
+`unseen` needed only a cut somewhere. Now equal shares within each piece must trip the relay too.
+
+I first dropped all excuse for a converter that is down. In 3 of about 200 drawn runs that blamed the controllers for an overload: they shed what they cannot carry, as `safe` asks, and a frozen converter takes it up. That is a cause again.

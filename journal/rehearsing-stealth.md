@@ -67,4 +67,7 @@ Against a policy with no `judge`, such as `screened`, nothing is rehearsed, and 
 
 A rehearsal ends 10,000 rounds into a lie, or 400 into an injected one. A detector that tightens after that catches the lie, and seemed to have caught `stealth`.
 Rehearsing to the end would delay a day's run by hours, and cannot be done for an open-ended run. Ending the lie with its rehearsal would change the user's scenario.
-So the event records `rehearsed_until`, and the verdict names a catch after it as one that proves little.
+At first the verdict only had a note on such a catch. A gate on the liars that were caught still passed.
+And the note missed a lie that begins late: its rehearsal starts the detectors afresh, so one that counts its calls is stricter in the run from the lie's first round.
+
+A virtual run with an end is now rehearsed whole, which costs two more runs of that island, and is exact. Any other records in `rehearsed_until` how far a rehearsal from round 0 got. A catch after that leaves the run inconclusive, unless even the least lie was caught.

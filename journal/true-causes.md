@@ -60,3 +60,20 @@ My wrong guess was that the load flow leapt into a collapse in 172 rounds that t
 `held`, `unseen` and `step` have no proof, and half of the rounds with `held` were savable. They stay, because the rescue needs the current of a converter that is down or has a broken sensor, which no controller has. The manual says so.
 
 The sag beside a frozen converter keeps its cause, which is true: once that converter has frozen in the sag, no setpoints help.
+
+## A proof for every cause
+
+That last choice did not stand. `held` was given to any bus whose own converter was not free, so a policy that dragged the whole grid down was cleared at each crashed node. And `step` cleared any round near a moving load, whatever the setpoints did.
+
+| cause | its proof now |
+|---|---|
+| `held` | The best case fails, as for `overload`. |
+| `unseen` | It fails if only those converters move that can hear of the trouble. Those others must not have made it: equal shares at nominal voltage would not end it, or they were cut off. |
+| `step` | The cell was inside before the step, and a load flow without the setpoints' moves since still has it outside. |
+
+My first form had no `unseen` for a converter. Of the first twelve fuzzed runs that were unsafe with no cause, I read seven. In three, a converter that was cut off or had a broken sensor carried 1.1 to 1.35, beside a grid at nominal voltage with equal shares.
+Raising the voltage would have relieved it, but nobody could know: a line's current does not tell a converter's share from its bus's load. To lay that to the controllers was as false as the old excuse. A converter with a full disk can tell the others, so it gets no such cause.
+
+A second wrong guess was that a failing best case is the only proof. After a step that gensets cannot follow, all of them stay at their ceilings while the sag itself raises the currents. The best case knows only the other, high solution. So a proof now lasts for as long as no free converter has had anything left to give.
+
+**The lines' stated error** had cost 13 of 65 runs their cause. The built-in plant draws its true resistances and droops from the seed, so the judge now takes those, and needs no slack.

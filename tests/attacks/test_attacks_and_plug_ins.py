@@ -140,19 +140,32 @@ def test_a_limit_that_comes_much_later_does_not_shrink_the_lie_before_that():
     assert claims.query("round == 102")["est_share"].min() > 1.0
 
 
-@pytest.mark.parametrize(("rehearsed", "fate"), [(200, "isolated"), (10_000, "unnoticed")])
-def test_a_catch_after_the_rehearsed_rounds_is_not_taken_for_a_proof(monkeypatch, rehearsed, fate):
-    class Tightens(Average):
-        def judge(self, own, neighbor):
-            gap = abs(neighbor.message.est_share - own.est_share)
-            return Finding(HIJACKED, "far") if own.round > 400 and gap > 0.02 else None
+class Tightens(Average):
+    calls = 0
 
-    monkeypatch.setattr(rehearsal, "_LONG", (10_000, rehearsed))
+    def judge(self, own, neighbor):
+        self.calls += 1
+        gap = abs(neighbor.message.est_share - own.est_share)
+        return Finding(HIJACKED, "far") if self.calls > 800 and gap > 0.02 else None
+
+
+@pytest.mark.parametrize(("at", "rehearsed"), [(100, (10_000, 200)), (390, (250, 10_000))])
+@pytest.mark.parametrize("as_if_live", [False, True])
+def test_a_detector_that_grows_stricter_late_does_not_seem_to_catch_stealth(
+    monkeypatch, at, rehearsed, as_if_live
+):
+    monkeypatch.setattr(rehearsal, "_LONG", rehearsed)
+    if as_if_live:
+        whole = rehearsal.rehearsed
+        monkeypatch.setattr(rehearsal, "rehearsed", lambda scenario, **_: whole(scenario))
     tables = {"rounds": 450, "island": [{"name": "i", "controllers": 3}]}
-    tables |= {"event": [STEALTH | {"at": 100}], "control": {"policy": Tightens}}
+    tables |= {"event": [STEALTH | {"at": at}], "control": {"policy": Tightens}}
     verdict = gridsieve.run(tables, engine="virtual", report=False).verdict
-    said = "fitted to the detector only until round 300" in " ".join(verdict.notes)
-    assert (verdict.liars[0].fate, said) == (fate, fate == "isolated")
+    is_open = "fitted to the detector only until" in " ".join(verdict.inconclusive)
+    assert (verdict.liars[0].fate, is_open) == (
+        "isolated" if as_if_live else "unnoticed",
+        as_if_live,
+    )
 
 
 def test_a_detector_may_need_a_round_from_long_before_the_lie():

@@ -45,9 +45,9 @@ def test_it_agrees_with_a_linear_program(tmp_path, scale, is_possible):
     (case,) = Archive(frozen_pair(tmp_path / "run", scale).path).cases([])
     (chunk,) = chunks.read(Setting(case))
     (flow,) = flows(chunk, np.array([329]))
-    fails = best_case(chunk, flow, np.array([True]), 1).fails.any()
+    fails = best_case(chunk, flow, 1).fails.any()
     assert has_safe_setpoints(chunk) == (not fails) == is_possible
-    assert not best_case(chunk, flow, np.array([True]), -1).fails.any()
+    assert not best_case(chunk, flow, -1).fails.any()
 
 
 @pytest.mark.parametrize(("scale", "cause"), [(3.0, None), (4.3, "overload")])

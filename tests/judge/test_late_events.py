@@ -22,6 +22,17 @@ def test_the_grid_moves_when_its_plant_is_told(tmp_path, monkeypatch, keys, cell
     assert run.judge().judged == timely.judged
 
 
+def test_the_plain_lies_of_a_spoof_that_ran_late_must_be_caught(tmp_path):
+    spoof = event(300, "hijack", "i/0", until=340, attack="spoof", options={"spare": 0})
+    run = calm(tmp_path / "run", spoof | {"share": 0.01})
+    run.drop("verdicts", "subject == 'i/0' and verdict == 'hijacked'")
+    due = ("caught", "rounds until a liar is isolated")
+    assert due in broken(run.judge())
+    planned_for(run, 0, 210)
+    run.plan(lambda plan: setattr(plan.events[0], "until", 250))
+    assert due in broken(run.judge())
+
+
 def test_a_late_load_gives_way_to_one_that_was_planned_for_later(tmp_path):
     run = calm(tmp_path / "run", event(300, "load", "i/0", scale=1.5), rounds=800)
     timely = run.judge()

@@ -6,6 +6,9 @@ import pytest
 from judge_rigs import broken, calm, event, island
 from judge_spoiling import fails, holds, rows
 
+from gridsieve import scenario
+from gridsieve.plant.draws import true_ohms
+
 BEYOND = [
     ("voltage", 1.0499, 1.0501, "voltage off nominal"),
     ("voltage", 0.9501, 0.9499, "voltage off nominal"),
@@ -62,7 +65,7 @@ def test_a_liars_own_share_is_free_but_its_bus_is_not(run):
     run.set("plant", rows("isle/0", 500, 600), voltage=0.9)
     harm = run.judge().harm
     assert (harm.voltage_min, harm.voltage_min_bus, harm.unsafe_rounds) == (0.9, "isle/0", 101)
-    assert cause(run, "isle/0", "voltage") == "held"
+    assert cause(run, "isle/0", "voltage") is None  # the others could have lifted it
 
 
 def test_no_assumption_excuses_it(run):
@@ -152,16 +155,37 @@ def test_each_converter_carries_only_what_its_own_limit_allows(still):
     ],
 )
 def test_a_converter_is_held_unless_it_is_free_whatever_it_reports(still, fault, expected):
-    still.set("plant", rows("i/1", 300, 330), share=1.1)
+    still.set("plant", rows("i/1", 300, 330), share=1.1, voltage=1.049)
     fault(still)
     assert cause(still, "i/1", "share") == expected
 
 
-@pytest.mark.parametrize(("voltage", "expected"), [(0.94, "held"), (1.06, None)])
-def test_so_is_one_at_the_limit_that_keeps_it_from_helping(still, voltage, expected):
-    still.add_event(0, "limit", "i/1", max_kw=20.0)
-    still.set("plant", rows("i/1", 300), voltage=voltage, share=0.4)
-    assert cause(still, "i/1", "voltage") == expected
+@pytest.mark.parametrize(
+    ("do", "keys", "voltage", "expected"),
+    [
+        ("disk", {"fault": "full"}, 1.02, None),  # it can tell them
+        ("cut", {}, 1.02, "unseen"),
+        ("cut", {}, 0.96, None),  # they have let the voltage fall
+    ],
+)
+def test_if_the_others_could_have_relieved_it_they_must_not_have_known(
+    still, do, keys, voltage, expected
+):
+    still.add_event(200, do, "i/1", **keys)
+    still.set("rounds", rows("i/1", 300, 330), status="degraded")
+    still.set("plant", "300 <= round <= 330", voltage=voltage)
+    still.set("plant", rows("i/1", 300, 330), share=1.1)
+    assert cause(still, "i/1", "share") == expected
+
+
+@pytest.mark.parametrize(("ohm", "expected"), [(0.03, None), (3.0, "held")])
+def test_nor_is_a_limit_at_a_bus_that_they_could_have_lifted(tmp_path, ohm, expected):
+    isle = island("i", 4)
+    isle["buses"][1] |= {"max_kw": 5.0}
+    isle["lines"][0]["ohm"] = isle["lines"][1]["ohm"] = ohm
+    run = calm(tmp_path / "run", rounds=230, isle=isle)
+    run.set("plant", rows("i/1", 220), voltage=0.94)
+    assert cause(run, "i/1", "voltage") == expected
 
 
 DRIVEN = pytest.mark.parametrize(
@@ -203,19 +227,20 @@ def test_but_not_if_they_could_carry_the_loads_at_nominal_voltage(tmp_path):
     run = calm(tmp_path / "run", rounds=230, isle=isle)
     run.set("plant", "round == 220", voltage=0.5, share=1.5)
     run.set("buses", "round == 220", voltage=0.5)
-    assert (cause(run, "i/1", "voltage"), cause(run, "i/far", "voltage")) == ("held", None)
+    assert (cause(run, "i/1", "voltage"), cause(run, "i/far", "voltage")) == (None, None)
 
 
-@pytest.mark.parametrize(("beside", "expected"), [(0.96, "unseen"), (0.94, None)])
-def test_a_bus_is_unseen_if_only_those_cut_off_have_room(still, beside, expected):
+@pytest.mark.parametrize(("scale", "expected"), [(2.3, "unseen"), (1.5, None)])
+def test_a_bus_is_unseen_if_only_those_cut_off_could_have_lifted_it(still, scale, expected):
     still.add_event(100, "cut", "i/4", "i/5")
-    still.set("plant", rows("i/1", 300, 330), voltage=0.94, share=0.96)
-    still.set("plant", "node in ['i/0', 'i/2'] and 300 <= round <= 330", share=beside)
+    still.add_event(100, "load", *EVERYBODY, scale=scale)
+    still.set("plant", "300 <= round <= 330", voltage=0.951)
+    still.set("plant", rows("i/1", 300, 330), voltage=0.94)
     assert cause(still, "i/1", "voltage") == expected
 
 
 @pytest.mark.parametrize(("ohm", "expected"), [(0.28, None), (0.65, None), (0.69, "weak_lines")])
-def test_lines_are_weak_if_they_drop_more_than_the_limits_span(tmp_path, ohm, expected):
+def test_lines_are_weak_if_they_truly_drop_more_than_the_limits_span(tmp_path, ohm, expected):
     isle = {
         "name": "i",
         "buses": [{"name": "a", "rating_kw": 50}, {"name": "b", "rating_kw": 50}],
@@ -223,25 +248,31 @@ def test_lines_are_weak_if_they_drop_more_than_the_limits_span(tmp_path, ohm, ex
         "links": [["a", "b"]],
     }
     isle["buses"].append({"name": "far", "load_a": 56.0})  # 10% of 380 V falls across 0.679 ohm
-    run = calm(tmp_path / "run", rounds=230, isle=isle, sensors={"line_error": 0.0})
+    stated = scenario.from_dict({"island": [isle]})
+    isle["lines"][1]["ohm"] *= ohm / true_ohms(stated, stated.islands[0])[1]
+    run = calm(tmp_path / "run", rounds=230, isle=isle)
     run.set("buses", "round == 220", voltage=0.94)
     assert cause(run, "i/far", "voltage") == expected
 
 
 @pytest.mark.parametrize(
-    ("scale", "gap", "expected"), [(1.13, 3, "step"), (1.12, 3, None), (1.13, 30, None)]
+    ("scale", "lasts", "steered", "expected"),
+    [(1.13, 3, 0, "step"), (1.12, 3, 0, None), (1.13, 8, 0, None), (1.13, 3, 0.03, None)],
 )
-def test_a_step_accounts_for_three_rounds(still, scale, gap, expected):
-    for step, at in enumerate(range(300, 450, gap)):  # of 2.6 or 2.4 kW, beside ratings of 50
-        still.add_event(at, "load", "i/0", scale=1.0 if step % 2 else scale) if step < 20 else None
-    still.set("plant", rows("i/1", 300, 359), share=1.1)
-    assert cause(still, "i/1", "share") == expected
+def test_a_step_accounts_for_three_rounds_unless_a_setpoint_did_it(
+    still, scale, lasts, steered, expected
+):
+    for step, at in enumerate(range(300, 400, 10)):  # of 2.6 or 2.4 kW, beside ratings of 50
+        still.add_event(at, "load", "i/0", scale=1.0 if step % 2 else scale)
+    pulses = f"{rows('i/1', 300, 399)} and round % 10 < {lasts}"
+    still.set("plant", pulses, share=1.1, setpoint=lambda setpoint: setpoint + steered)
+    assert still.judge().incidents[-1].cause == expected
 
 
 @pytest.mark.parametrize(("uncaused", "expected"), [(20, "held"), (21, None)])
 def test_an_incident_has_a_cause_if_its_other_rounds_would_break_nothing(still, uncaused, expected):
     still.measure("skipped", 290, 340, "i/1")
-    still.set("plant", rows("i/1", 300, 339 + uncaused), share=1.1)
+    still.set("plant", rows("i/1", 300, 339 + uncaused), share=1.1, voltage=1.049)
     assert cause(still, "i/1", "share") == expected
 
 
@@ -258,5 +289,5 @@ def test_converters_that_cannot_move_at_all_have_no_overload(tmp_path):
         bus |= {"min_kw": 0, "max_kw": 0}
     fault = event(100, "sensor", "i/0", sensor="current", fault="dead")
     run = calm(tmp_path / "run", fault, rounds=300, isle=isle)
-    run.set("plant", rows("i/1", 220, 260), voltage=1.06)
+    run.set("plant", "220 <= round <= 260", voltage=1.06)
     assert cause(run, "i/1", "voltage") == "held"

@@ -110,14 +110,21 @@ def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still,
     assert still.judge().promises["stale"] == ("broken" if blamed else "held")
 
 
-@pytest.mark.parametrize("round", [600, 621])
-def test_liars_that_share_no_line_with_a_node_explain_no_mark_on_it(still, round):
-    still.add_event(0, "link", "i/5", loss=0.05)
-    still.add_event(500, "hijack", "i/0", "i/2", until=620, attack="stealth")
-    still.add_event(620, "reinstate", "i/0", "i/2")
-    still.mark(round, "i/4", "i/5", "faulty")
-    still.mark(round + 1, "i/4", "i/5", "trusted")
-    assert still.judge().promises["stale"] == "broken"
+@pytest.mark.parametrize(
+    ("liars", "attack"),
+    [
+        (["i/5", "i/7"], "stealth"),  # they share no line with it
+        (["i/0", "i/6"], "stealth"),  # only one does
+        (["i/0", "i/2"], "random"),  # their voltages are true
+    ],
+)
+def test_liars_that_do_not_outvote_a_nodes_voltmeter_explain_no_doubt_of_it(still, liars, attack):
+    still.add_event(0, "link", "i/1", loss=0.05)
+    still.add_event(500, "hijack", *liars, until=620, attack=attack)
+    still.set("rounds", "node == 'i/1' and round == 598", status="sensor_fault")
+    still.mark(600, "i/3", "i/1", "faulty")
+    still.mark(601, "i/3", "i/1", "trusted")
+    assert ("stale", "lateness is not blamed") in broken(still.judge())
 
 
 @pytest.mark.parametrize(("round", "blamed"), [(300, False), (305, True)])

@@ -217,7 +217,7 @@ def test_a_ramp_that_controllers_keep_pressing_on_excuses_no_disagreement(tmp_pa
 def test_a_step_that_no_genset_can_follow_is_no_fault_of_the_controllers(tmp_path):
     built = site(load(250, "x", 2), each={"ramp_kw_per_s": 10}, load_kw=60, rounds=900)
     verdict = run(built, tmp_path).verdict
-    assert verdict.unsafe_incidents.keys() == {"overload", "held"}
+    assert verdict.unsafe_incidents.keys() == {"overload"}
 
 
 def test_check_names_the_relays_that_the_loads_alone_would_trip():

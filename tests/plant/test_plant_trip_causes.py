@@ -6,6 +6,7 @@ import pytest
 from test_plant_protection import LIE, PLAIN, load, run, site
 
 import gridsieve
+from gridsieve.attacks import Attack
 from gridsieve.control.baselines import Average
 from gridsieve.runfolder import manifest
 from gridsieve.scenario import to_dict
@@ -56,6 +57,36 @@ def test_nor_if_the_shares_were_unequal_before_it(tmp_path):
 def test_a_cut_is_a_cause_only_below_the_limit_on_shares(tmp_path, above, scale, cause):
     near = {"trip_above": above, "trip_after_ms": 2500}
     assert causes_if_idle(tmp_path, HALVED, load(250, "x", scale), a=near, load_kw=20) == [cause]
+
+
+def test_nor_if_the_converters_piece_could_have_relieved_it(tmp_path):
+    near = {"trip_above": 0.595, "trip_after_ms": 2500}
+    far_end = HALVED | {"nodes": ["i/c"]}
+    assert causes_if_idle(tmp_path, far_end, load(250, "x", 5), a=near, load_kw=20) == [None]
+
+
+class Lying(Attack):
+    def tamper(self, slot, packet):
+        packet.message.est_share = -0.3
+
+
+class Driving(Attack):
+    def command(self):
+        return 1.06
+
+
+@pytest.mark.parametrize(
+    ("attack", "policy", "cause"),
+    [("constant", "average", None), (Lying, "average", None), (Driving, "screened", "held")],
+)
+def test_a_lie_that_drags_the_liars_own_converter_into_its_relay_is_their_doing(
+    tmp_path, attack, policy, cause
+):
+    lie = LIE | {"attack": attack, "share": -0.3, "until": 262}
+    keys = {"a": {"trip_above": 0.45, "trip_after_ms": 20}, "limits": {"voltage": [0.8, 1.2]}}
+    verdict = run(site(lie, control={"policy": policy}, load_kw=60, **keys), tmp_path).verdict
+    assert [(trip.part, trip.cause) for trip in verdict.trips] == [("i/a", cause)]
+    assert verdict.promises["safe"] == ("held" if cause else "broken")
 
 
 def test_malware_that_comes_later_is_no_cause(tmp_path):

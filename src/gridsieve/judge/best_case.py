@@ -12,7 +12,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.load_flow import SectionFlow
+from gridsieve.judge.load_flow import SectionFlow, driven
 from gridsieve.judge.terms import Array
 
 Way = Literal[1, -1]  # up, or down
@@ -44,10 +44,9 @@ class _Sources(NamedTuple):
     rating_kw: Array
 
 
-def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestCase:
-    """``wanted`` picks some of the flow's rounds."""
-    settings, grid, rows = chunk.setting.case.settings, chunk.setting.grid, flow.rows[wanted]
-    now, sheet, free = chunk.loads.conditions, grid.sheet, flow.free[wanted]
+def best_case(chunk: Chunk, flow: SectionFlow, way: Way) -> BestCase:
+    settings, grid, rows = chunk.setting.case.settings, chunk.setting.grid, flow.rows
+    now, free, buses = chunk.loads.conditions, flow.free, flow.buses
     other_limit, own_limit = ends = settings.limits.voltage[::way]
     floor, ceiling = now.min_share[rows], now.max_share[rows]
     most = settings.limits.share
@@ -58,17 +57,16 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
         floor = np.where(free, np.clip(-most, floor, ceiling), floor)
         ceiling = np.where(free, np.inf, ceiling)
     sources = _Sources(
-        setpoint=np.where(free, own_limit, flow.setpoints[wanted].round(4)),
-        droop=np.where(free, _STIFF, sheet.droop),
+        setpoint=np.where(free, own_limit, flow.setpoints.round(4)),
+        droop=np.where(free, _STIFF, grid.droop),
         floor=floor,
         ceiling=ceiling,
-        rating_kw=flow.converters[wanted] * grid.rating_kw,
+        rating_kw=flow.converters * grid.rating_kw,
     )
-    buses = flow.buses[wanted]
     voltage = _voltages(chunk, rows, buses, sources, ends)
     voltage[~(buses & grid.is_bus)] = np.nan
     drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
-    fails = way * (other_limit - voltage) > settings.sensors.line_error * drop[:, None]
+    fails = way * (other_limit - voltage) > grid.line_error * drop[:, None]
     below = sources.setpoint - voltage[:, : free.shape[1]]
     share = (below / sources.droop).clip(floor, ceiling)
     fails[:, : free.shape[1]] |= (way * share > most) & ~free & chunk.honest[rows]
@@ -76,10 +74,24 @@ def best_case(chunk: Chunk, flow: SectionFlow, wanted: Array, way: Way) -> BestC
     return BestCase(fails, free.any(axis=1) & ~(free & holding).any(axis=1))
 
 
-def at_setpoints(chunk: Chunk, flow: SectionFlow, setpoints: Array) -> tuple[Array, Array]:
+def unsteered(chunk: Chunk, flow: SectionFlow, since: Array) -> tuple[Array, Array]:
+    """How much higher the voltages and shares would be, had no controller moved its setpoint.
+
+    ``since`` has, for each of the flow's rounds, the row whose setpoints are kept.
+    """
+    followed, then = np.nan_to_num(chunk.followed[flow.rows], nan=1.0), chunk.followed[since]
+    was_driven = windows.latest(driven(chunk))[flow.rows] >= since[:, None]
+    kept = np.where(was_driven | np.isnan(then), followed, then)
+    (voltage, share), (kept_voltage, kept_share) = (
+        _at_setpoints(chunk, flow, setpoints) for setpoints in (followed, kept)
+    )
+    return kept_voltage - voltage, kept_share - share
+
+
+def _at_setpoints(chunk: Chunk, flow: SectionFlow, setpoints: Array) -> tuple[Array, Array]:
     """The voltages and shares in each of the flow's rounds, if all droop lines had these."""
     grid, now, rows = chunk.setting.grid, chunk.loads.conditions, flow.rows
-    droop = np.broadcast_to(grid.sheet.droop, setpoints.shape)
+    droop = np.broadcast_to(grid.droop, setpoints.shape)
     limits = now.min_share[rows], now.max_share[rows]
     sources = _Sources(setpoints, droop, *limits, flow.converters * grid.rating_kw)
     ends = chunk.setting.case.settings.limits.voltage

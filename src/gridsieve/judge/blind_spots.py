@@ -29,10 +29,6 @@ _ROUNDED = (
     "On {margin.island}, {promise} came so near its limit that the records' rounding decides it: "
     "{margin.clause}, in round {margin.round}."
 )
-_UNREHEARSED = (
-    "The lie of {} was fitted to the detector only until round {}. That it was noticed later does "
-    "not show that a smaller one would be."
-)
 _HANG = (
     "{} was gone for good from round {}. A hang of its {} in the {} rounds before that would "
     "have left no trace."
@@ -54,7 +50,7 @@ class BlindSpots:
             sure = np.where(chunk.started[:, None], np.abs(drawn) - unsure, 0)
             self._imbalance = np.fmax(self._imbalance, sure[chunk.new].max(axis=0))
 
-    def notes(self, findings: dict[str, PromiseFinding], liars: list[Liar]) -> list[str]:
+    def notes(self, findings: dict[str, PromiseFinding]) -> list[str]:
         grid_failed = any(findings[promise].violations for promise in ("agreement", "safe"))
         notes = self._imbalances() if grid_failed else []
         notes += [
@@ -64,21 +60,7 @@ class BlindSpots:
         ]
         if self._stirred and grid_failed:
             notes.append(_RIG_LOADS.format(self._stirred, self._setting.case.island.name))
-        return notes + self._hangs() + self._unrehearsed(liars)
-
-    def _unrehearsed(self, liars: list[Liar]) -> list[str]:
-        """A `stealth` fits its lie to the detector only in the rounds that were rehearsed."""
-        case = self._setting.case
-        events = {hit.number: hit.event for hit in case.hits}
-        for liar in liars:
-            if liar.attack != "stealth" or not liar.left_out_by:
-                continue
-            until = events[liar.event].options.get("rehearsed_until", NEVER)
-            took = liar.rounds_to_left_out  # None if only some neighbors objected
-            last = case.rounds - 1 if took is None else liar.first_lie + took
-            if last >= until:
-                return [_UNREHEARSED.format(liar.node, until)]
-        return []
+        return notes + self._hangs()
 
     def _imbalances(self) -> list[str]:
         grid, bus = self._setting.grid, int(self._imbalance.argmax())

@@ -20,7 +20,7 @@ from gridsieve.judge.terms import NEVER, TIMELY, Array
 from gridsieve.legacy.folders import Unrecorded, is_format_1, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder.damage import Damage
-from gridsieve.scenario.conditions import Late
+from gridsieve.scenario.conditions import Conditions, conditions
 from gridsieve.scenario.model import Event, Island, Scenario
 from gridsieve.system.caching import cached_property
 
@@ -31,7 +31,7 @@ _AWAY = ("restart", "lost", "no_plant")  # faults under which an event may go un
 
 
 class CaseHit(NamedTuple):
-    """What an event did to one node, as it really happened."""
+    """What an event did to one node, as it really happened. The event's own rounds are the plan."""
 
     start: int
     number: int  # of the event in the scenario
@@ -39,6 +39,13 @@ class CaseHit(NamedTuple):
     until: int
     event: Event
     first_lie: int | None
+
+    def lasts(self, rounds: Array) -> Array:
+        return np.asarray((rounds >= self.start) & (rounds < self.until))
+
+    def is_due(self, rounds: Array) -> Array:
+        """When a hijack is to lie. One that runs late keeps the beat of its plan."""
+        return np.asarray(self.lasts(rounds) & ((rounds - self.event.at) % self.event.every == 0))
 
 
 _Span = TypeVar("_Span", CaseHit, FaultSpan)
@@ -167,15 +174,19 @@ class Case:
         nodes = set(self.island.nodes)
         return any(one.screens and nodes.intersection(one.nodes) for one in self.settings.programs)
 
+    def conditions(self, start: int, stop: int) -> Conditions:
+        """What the events and profiles made of the grid in these rounds."""
+        return conditions(self.settings, self.island, start, stop, self._late)
+
     @cached_property
-    def late(self) -> dict[int, Late]:
-        """By index: the events that the plant had late, or never."""
-        ran = {hit.number: Late(hit.start, hit.until) for hit in self.hits}
+    def _late(self) -> dict[int, range]:
+        """By index: the real rounds of the events that the plant had late, or never."""
+        ran = {hit.number: range(hit.start, hit.until) for hit in self.hits}
         return {
-            index: late
+            index: rounds
             for index, (number, event) in enumerate(self.events)
             if event.kind.moves_grid
-            if (late := ran.get(number, Late(NEVER, NEVER))).told > event.at
+            if (rounds := ran.get(number, range(NEVER, NEVER))).start > event.at
         }
 
     @property

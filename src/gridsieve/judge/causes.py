@@ -1,7 +1,7 @@
-"""The causes of promise 7.
+"""The causes of promise 7. Each clears the controllers of a round, so each needs a proof.
 
-`overload` and `weak_lines` are given only where no setpoints could have saved the grid. The others
-say what kept the controllers from acting, or from seeing.
+`overload`, `weak_lines` and `held` share theirs: no setpoints of the free converters could have
+saved the section. They only say why not.
 """
 
 from typing import Literal, get_args
@@ -9,28 +9,42 @@ from typing import Literal, get_args
 import numpy as np
 
 from gridsieve.judge import windows
-from gridsieve.judge.best_case import Way, best_case
+from gridsieve.judge.best_case import Way, best_case, unsteered
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.load_flow import FULL, SectionFlow, flows
+from gridsieve.judge.graph import alike
+from gridsieve.judge.load_flow import SectionFlow, flows, near_a_limit
+from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Cause
+
+Quantity = Literal["share", "voltage"]
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 _STEP = 0.05  # of the smallest rating
 _STEP_ROUNDS = 3
 
 
-def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array:
-    """For each new cell that is ``out``: the first cause that applies, as an index, or -1."""
-    step = steps(chunk)[:, None]
-    found = np.where(step, CAUSES.index("step"), np.full(out.shape[1], -1))
-    found = np.where(chunk.sections.dead[:, : out.shape[1]], CAUSES.index("tripped"), found)
-    dead = chunk.switched_off[:, : out.shape[1]]  # only its own generation can drive it out
+def limits_of(setting: Setting, what: Quantity) -> tuple[float, float]:
+    limits = setting.case.settings.limits
+    return limits.voltage if what == "voltage" else (-limits.share, limits.share)
+
+
+def causes(chunk: Chunk, what: Quantity, lasted: Array) -> Array:
+    """For each new cell that is outside its limits: the first cause that holds, as an index, or -1.
+
+    ``lasted`` says for how many rounds each new cell has been outside.
+    """
+    width = lasted.shape[1]
+    found = np.where(chunk.sections.dead[:, :width], CAUSES.index("tripped"), np.full(width, -1))
+    dead = chunk.switched_off[:, :width]  # only its own generation can drive it out
     found = np.where(dead, CAUSES.index("held"), found)
-    for flow in flows(chunk, np.flatnonzero(out.any(axis=1)) + chunk.new.start):
-        rows, inside = flow.rows, flow.buses[:, : out.shape[1]]
-        is_short, held, unseen = (_of_shares if what == "share" else _of_voltages)(chunk, flow)
-        forced, spent = _forced(chunk, flow, out[rows - chunk.new.start] & inside, is_short)
+    proven, flat_out = np.zeros((2, *found.shape), bool)
+    for flow in flows(chunk, np.flatnonzero(lasted.any(axis=1)) + chunk.new.start):
+        rows, inside = flow.rows, flow.buses[:, :width]
+        out = (rounds_out := lasted[rows - chunk.new.start] * inside) > 0
+        is_short = chunk.share[rows] > 0 if what == "share" else chunk.bus_voltage[rows] < 1
+        forced, spent = _forced(chunk, flow, out, is_short)
+        held = _held(chunk, flow, what, is_short)
         # An overload needs a converter that can move, and explains nothing the other way.
         lack, surplus = (rounds[:, None] for rounds in flow.overloads)
         now = chunk.loads.conditions
@@ -39,13 +53,18 @@ def causes(chunk: Chunk, what: Literal["share", "voltage"], out: Array) -> Array
         some_held = (flow.converters & ~flow.free).any(axis=1, keepdims=True)
         masks: dict[Cause, Array] = {
             "overload": forced & overload,
-            "held": held | (forced & some_held & ~flow.weak_lines[:, None]),
-            "unseen": unseen,
+            "held": forced & (held | some_held & ~flow.weak_lines[:, None]),
             "weak_lines": forced,
-            "step": step[rows],
+            "unseen": _unseen(chunk, flow, what, out & ~forced, is_short),
+            "step": _stepped(chunk, flow, what, rounds_out * ~forced),
         }
-        own = np.select(np.broadcast_arrays(*masks.values()), [*map(CAUSES.index, masks)], -1)
+        own = np.select([*masks.values()], [*map(CAUSES.index, masks)], -1)
         found[rows] = np.where(inside, own, found[rows])
+        proven[rows] |= inside & forced.any(axis=1, keepdims=True)
+        flat_out[rows] |= inside & _give_all(chunk, flow, out & is_short)
+    # A sag raises what loads of fixed power draw, so it can outlast the overload that began it.
+    lingers = chunk.accrued(("lingering overload", what), proven, flat_out) > 0
+    found = np.where(lingers & (found < 0), CAUSES.index("overload"), found)
     return np.where(chunk.blamed[:, None], -1, found)[chunk.new]
 
 
@@ -58,36 +77,63 @@ def _forced(chunk: Chunk, flow: SectionFlow, out: Array, is_short: Array) -> tup
     sides: dict[Way, Array] = {1: out & is_short, -1: out & ~is_short}
     for way, side in sides.items():
         if (wanted := np.asarray(side.any(axis=1))).any():
-            best = best_case(chunk, flow, wanted, way)
+            best = best_case(chunk, flow.during(wanted), way)
             forced[wanted] |= side[wanted] & best.fails.any(axis=1, keepdims=True)
             spent[wanted] |= side[wanted] & best.spent[:, None]
     return forced, spent
 
 
-def _of_shares(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:
-    share = chunk.share[flow.rows]
-    return share > 0, _held(chunk, flow, share < 0), np.zeros(share.shape, bool)
+def _give_all(chunk: Chunk, flow: SectionFlow, short: Array) -> Array:
+    """The rounds in which some cell is short, though all free converters are at their ceilings."""
+    at_ceiling = (chunk.at_ceiling[flow.rows] | ~flow.free).all(axis=1, keepdims=True)
+    return np.asarray(at_ceiling & short.any(axis=1, keepdims=True))
 
 
-def _of_voltages(chunk: Chunk, flow: SectionFlow) -> tuple[Array, Array, Array]:
-    rows, grid = flow.rows, chunk.setting.grid
-    own = _held(chunk, flow, chunk.voltage[rows] < 1)
-    helpless = np.asarray(own.all(axis=1))
-    if helpless.any():  # a collapse of the controllers' making also leaves all at their limits
-        helpless &= ~flow.free.any(axis=1) | flow.strained
-    held = np.repeat(helpless[:, None], len(grid.names), axis=1)
-    held[:, : own.shape[1]] |= own
-    apart = (flow.free & chunk.minor[rows]).any(axis=1)
-    spare = flow.free & (
-        np.abs(chunk.share[rows]) < FULL * chunk.setting.case.settings.limits.share
-    )
-    return chunk.bus_voltage[rows] < 1, held, apart[:, None] & (spare @ grid.beside.T == 0)
+def _held(chunk: Chunk, flow: SectionFlow, what: Quantity, is_short: Array) -> Array:
+    """Where the cell's own converter cannot help, and for a bus also where none can."""
+    rows, size = flow.rows, flow.free.shape[1]
+    should_give_more = is_short[:, :size] if what == "voltage" else ~is_short
+    own = ~flow.free | np.where(should_give_more, chunk.at_ceiling[rows], chunk.at_floor[rows])
+    held = np.repeat(own.all(axis=1, keepdims=True), is_short.shape[1], axis=1)
+    held[:, :size] = own
+    return held
 
 
-def _held(chunk: Chunk, flow: SectionFlow, should_give_more: Array) -> Array:
-    at_ceiling, at_floor = chunk.at_ceiling[flow.rows], chunk.at_floor[flow.rows]
-    result: Array = ~flow.free | np.where(should_give_more, at_ceiling, at_floor)
-    return result
+def _unseen(chunk: Chunk, flow: SectionFlow, what: Quantity, out: Array, is_short: Array) -> Array:
+    """The cells that only converters could have saved which no news of them can reach.
+
+    Those must not have made the trouble. So they were cut off, or equal shares would make it too.
+    """
+    if not out.any():
+        return out
+    rows, limits, fair = flow.rows, chunk.setting.case.settings.limits, flow.fair[-1]
+    if what == "voltage":
+        out = out & (
+            near_a_limit(fair.voltage, limits.voltage) & ((fair.voltage < 1) == is_short)
+            | (flow.free & chunk.minor[rows]).any(axis=1, keepdims=True)
+        )
+        sees = out @ chunk.setting.grid.beside > 0
+    else:  # only its own ammeter tells a converter's current from its bus's load
+        way = np.where(is_short, 1, -1)
+        sees = out = out & ~flow.free & (way * flow.on_droop(fair, way) > limits.share)
+    sees = sees & (chunk.healthy & chunk.running)[rows]
+    hears = np.asarray((alike(chunk.piece[rows]) & sees[:, None]).any(axis=2))
+    return _forced(chunk, flow.moving_only(hears), out, is_short)[0]
+
+
+def _stepped(chunk: Chunk, flow: SectionFlow, what: Quantity, lasted: Array) -> Array:
+    """The cells that a step has just taken outside, as it would have if no setpoint had moved."""
+    found, (low, high) = np.zeros(lasted.shape, bool), limits_of(chunk.setting, what)
+    stepped = steps(chunk)
+    for rounds in range(1, _STEP_ROUNDS + 1):
+        wanted = (lasted == rounds).any(axis=1) & stepped[flow.rows - rounds + 1]
+        if wanted.any():
+            rows = flow.rows[wanted]
+            more_voltage, more_share = unsteered(chunk, flow.during(wanted), rows - rounds)
+            more = more_voltage if what == "voltage" else more_share
+            least, most = (ends[rows] + more for ends in chunk.extremes(what))
+            found[wanted] |= (lasted[wanted] == rounds) & ((least < low) | (most > high))
+    return found
 
 
 def steps(chunk: Chunk) -> Array:

@@ -72,6 +72,8 @@ class Faults:
       dormant                     it has been stopped for a whole window of `range`
       slanders                    hijacked by an attack that may accuse an honest node
       unconfined                  hijacked by a plug-in, which may use other liars' keys
+      driven                      an attack moves its converter, or feeds it false readings
+      misreads                    its word on a voltage may be false, or lately was
       miscounts                   its word on a breaker may be false
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
@@ -167,11 +169,15 @@ class Faults:
         event, start, until = hit.event, hit.start, hit.until
         if _misreads_contacts(event):
             self._add("miscounts", start, until, node)
+        if event.traits.misreads or event.sensor in ("voltage", "line"):
+            self._add("misreads", start, until + LINGERING, node)
         match event.do:
             case "hijack":
                 self._add("hijacked", start, self.cleaned(node, hit), node)
                 if event.traits.accuses:
                     self._add("slanders", start, self.cleaned(node, hit), node)
+                if event.traits.moves_converter:
+                    self._add("driven", start, until, node)
                 if event.traits is PLUG_IN:
                     self._add("unconfined", start, self.cleaned(node, hit), node)
             case "sensor":

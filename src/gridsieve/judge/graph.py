@@ -89,6 +89,11 @@ def components(ends: Array, usable: Array, size: int) -> Array:
     return (labels % size).astype(np.int16).reshape(-1, size)
 
 
+def alike(pieces: Array) -> Array:
+    """By row, node and node: whether the two are in one piece."""
+    return np.asarray(pieces[:, :, None] == pieces[:, None])
+
+
 def together(pieces: Array, members: Array | None = None) -> Array:
     """By row and node: how many nodes its piece has, or how many of these members."""
     cells = pieces + np.arange(0, pieces.size, pieces.shape[1])[:, None]

@@ -31,6 +31,10 @@ from gridsieve.system.caching import cached_property
 
 _PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
 _CHANCES = 3  # a hijack that had this many chances to lie, and never did, did not happen
+_UNFITTED = (
+    "the `stealth` of {} was noticed in round {}, but fitted to the detector only until round {}, "
+    "so a smaller lie may pass. A virtual run with an end fits it to all rounds"
+)
 
 
 class Told(NamedTuple):
@@ -112,8 +116,7 @@ class Liars(Progressing):
                 if ((claims["node"] == hijack.node) & (claims["event"] == hit.number)).any():
                     self._withheld.add((hit.number, hijack.node))
                 rounds, status = chunk.rounds[chunk.new], chunk.status[chunk.new, hijack.node]
-                due = (rounds >= hit.start) & (rounds < hit.until)
-                due &= (rounds - hit.event.at) % hit.event.every == 0
+                due = hit.is_due(rounds)
                 # Another hijack of the node may have told the very same lie first.
                 due &= ~np.isin(rounds, chunk.claims["round"][_others(chunk.claims, hijack)])
                 due &= _could_differ(hijack, chunk)[chunk.new]
@@ -142,7 +145,18 @@ class Liars(Progressing):
                     found.append(words)
             elif hijack.attack not in tested and self._was_away(hijack):
                 found.append(f"{words} that is on record, as a measured fault kept the node away")
-        return found
+        return found + self._unfitted()
+
+    def _unfitted(self) -> list[str]:
+        """`stealth` is to tell a lie that passes, but has fitted it only to rehearsed rounds."""
+        found = []
+        for hijack in self.hijacks:
+            until = hijack.hit.event.options.get("rehearsed_until", NEVER)
+            marks = (one.left_out for one in hijack.told if not one.left_out.already)
+            first = min((mark.met for mark in marks if mark.met is not None), default=-1)
+            if hijack.hit.event.attack == "stealth" and first >= until:
+                found.append(_UNFITTED.format(hijack.hit.node, first, until))
+        return found[:1]
 
     def idle(self) -> list[CaseHit]:
         """The hijacks that hardly had a chance to lie, and so tested nothing."""

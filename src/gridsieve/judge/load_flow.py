@@ -10,8 +10,10 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.graph import alike
 from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
+from gridsieve.judge.terms import MEAN_VOLTAGE_LIMIT, NEAR_LIMIT, OK, PHYSICS, TIMELY, Array
+from gridsieve.records.rounding import STEP
 from gridsieve.system.caching import cached_property
 
 FULL = 0.95  # of the limit on shares
@@ -23,24 +25,46 @@ _ROUNDING = 1e-6
 
 
 class LoadFlow(NamedTuple):
-    """A steady state at nominal mean voltage and the lines' stated resistance, by round."""
+    """A steady state at nominal mean voltage, by round."""
 
     voltage: Array  # by bus
     share: Array  # by converter, had it been among those that share
     demand_kw: Array  # the current that those must give together, at nominal voltage
 
 
-def flows(chunk: Chunk, rows: Array) -> Iterator["SectionFlow"]:
+def free_converters(chunk: Chunk) -> Array:
+    """By round and node: the healthy ones that may move, and have somebody to move with."""
+    timeline = chunk.setting.timeline
+    beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
+    able = chunk.healthy & chunk.running & chunk.syncs.can_commit
+    return np.asarray(able & (beside | (chunk.status == OK)))
+
+
+def driven(chunk: Chunk) -> Array:
+    """By round and node: where malware moves the converter. One that only tells lies does not."""
+    least, most = (windows.trailing(end, chunk.setpoint, TIMELY) for end in (np.fmin, np.fmax))
+    strays = (chunk.followed < least - STEP) | (chunk.followed > most + STEP)
+    return np.asarray(chunk.setting.timeline.driven[chunk.stretch] | ~chunk.honest & strays)
+
+
+def steered_liars(chunk: Chunk) -> Array:
+    """By round and node: the liars whose own controllers still steer their converters."""
+    able = chunk.setting.timeline.sensing[chunk.stretch] & chunk.running & chunk.syncs.can_commit
+    return np.asarray(~chunk.honest & able & (chunk.status == OK) & ~driven(chunk))
+
+
+def flows(chunk: Chunk, rows: Array, free: Array | None = None) -> Iterator["SectionFlow"]:
     """One for each section, in those of these rounds in which it is powered."""
     sections, width = chunk.sections, len(chunk.setting.grid.names)
+    free = free_converters(chunk) if free is None else free
     for inside in sections.each():
         buses = np.broadcast_to(inside & ~sections.dead, (len(inside), width))
         if len(own := rows[buses[rows].any(axis=1)]):
-            yield SectionFlow(chunk, own, buses[own])
+            yield SectionFlow(chunk, own, buses[own], free[own])
 
 
 class SectionFlow:
-    def __init__(self, chunk: Chunk, rows: Array, buses: Array) -> None:
+    def __init__(self, chunk: Chunk, rows: Array, buses: Array, free: Array) -> None:
         self._chunk, self.rows, self.buses = chunk, rows, buses
         self._grid = grid = chunk.setting.grid
         self._limits = chunk.setting.case.settings.limits
@@ -50,17 +74,22 @@ class SectionFlow:
         self._ceiling = self._conditions.max_share[rows]
         self.converters = buses[:, : len(grid.is_converter)] & grid.is_converter
         self._rating_kw = self.converters * grid.rating_kw
-        timeline = chunk.setting.timeline
-        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
-        able = chunk.healthy & chunk.running & chunk.syncs.can_commit
-        self.free = (able & (beside | (chunk.status == OK)))[rows] & self.converters
+        self.free = free & self.converters
         self._free_kw = self.free * grid.rating_kw
+
+    def during(self, wanted: Array) -> "SectionFlow":
+        """In some of its rounds."""
+        return SectionFlow(self._chunk, self.rows[wanted], self.buses[wanted], self.free[wanted])
+
+    def moving_only(self, converters: Array) -> "SectionFlow":
+        """With its other converters on their droop lines."""
+        return SectionFlow(self._chunk, self.rows, self.buses, self.free & converters)
 
     @cached_property
     def setpoints(self) -> Array:
-        """Those of the stated droop lines that the converters were on."""
+        """Those of the droop lines that the converters were on."""
         chunk, rows = self._chunk, self.rows
-        on_line = chunk.voltage[rows] + self._grid.sheet.droop * self._share
+        on_line = chunk.voltage[rows] + self._grid.droop * self._share
         return np.where((chunk.at_floor | chunk.at_ceiling)[rows], chunk.followed[rows], on_line)
 
     @cached_property
@@ -97,6 +126,30 @@ class SectionFlow:
         """If the free converters share equally: with the others in place, and on their droops."""
         return self._others_in_place, self._others_on_droop
 
+    def on_droop(self, flow: LoadFlow, way: Array) -> Array:
+        """The share on each droop line in that flow, if the mean is off as far as is allowed.
+
+        ``way`` is the sign of the shares that this makes larger.
+        """
+        voltage = flow.voltage[:, : self.free.shape[1]] - way * MEAN_VOLTAGE_LIMIT
+        share = (self.setpoints - voltage) / self._grid.droop
+        return np.asarray(share.clip(self._floor, self._ceiling))
+
+    @property
+    def fair_in_pieces(self) -> LoadFlow:
+        """If the free converters of each piece shared equally what they gave together.
+
+        A liar among them is in no piece, and goes with all that it is connected to.
+        """
+        chunk, rows = self._chunk, self.rows
+        sharing = self.free & ~(chunk.at_floor | chunk.at_ceiling)[rows]
+        connected = alike(chunk.setting.timeline.paths[0][chunk.stretch[rows]])
+        mates = np.where(chunk.honest[rows, :, None], alike(chunk.piece[rows]), connected)
+        mates_kw = mates * (sharing * self._rating_kw)[:, None]
+        mean = (mates_kw * self._share[:, None]).sum(axis=2) / mates_kw.sum(axis=2).clip(_ROUNDING)
+        share = np.where(sharing, mean, self._share)
+        return self.shared_equally(np.zeros_like(sharing), share)._replace(share=share)
+
     def _in_both_flows(self, shows: Callable[[LoadFlow], Array]) -> Array:
         """A cause must show in both, or the free converters could make one by dragging the grid."""
         result: Array = self.free.any(axis=1) & shows(self._others_in_place)
@@ -120,7 +173,7 @@ class SectionFlow:
         Their own currents move their buses, so the shares are found by the secant method
         (Barzilai and Borwein's steps), within their limits.
         """
-        droop, setpoint, rows = self._grid.sheet.droop, self.setpoints, self.rows
+        droop, setpoint, rows = self._grid.droop, self.setpoints, self.rows
         others = self.converters & ~self.free
 
         def wanting(flow: LoadFlow, share: Array) -> Array:

@@ -3,13 +3,20 @@
 import numpy as np
 
 from gridsieve.judge import causes, windows
-from gridsieve.judge.best_case import at_setpoints
+from gridsieve.judge.best_case import unsteered
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
-from gridsieve.judge.load_flow import FULL, SectionFlow, flows, near_a_limit
+from gridsieve.judge.load_flow import (
+    FULL,
+    LoadFlow,
+    SectionFlow,
+    flows,
+    free_converters,
+    steered_liars,
+)
 from gridsieve.judge.scorecard import finite
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import NEVER, NOTICE, QUIET, Array
+from gridsieve.judge.terms import MEAN_VOLTAGE_LIMIT, NEVER, NOTICE, QUIET, SHARE_LIMIT, Array
 from gridsieve.judge.verdict import Cause, Liar, Trip
 from gridsieve.scenario.protection import Relay
 
@@ -80,10 +87,7 @@ class Trips:
             return trip
         timed = recent[known[-int(over[known[-1]]) :]]
         trip.amperes = finite(np.abs(chunk.protection["current_a"][timed, at]).max())
-        last = chunk.first + int(timed[-1])
-        if _is_driven(self._setting, relay.name, range(last, last + 1)):
-            trip.cause = "held"
-        elif not any(one.preventable for one in earlier):
+        if not any(one.preventable for one in earlier):
             trip.cause = _lasting_cause(chunk, at, timed[-NOTICE:]) or _step(chunk, at, timed)
         return trip
 
@@ -93,11 +97,15 @@ def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
     relay = chunk.setting.grid.relays[at]
     forced: list[Cause] = []
     for flow in _flows_at(chunk, relay, rows):
-        is_over = _fair_amperes(chunk, at, flow) >= FULL * relay.setting_a
-        is_over |= _is_beyond_them(chunk, relay, flow)
-        some_held = (flow.converters & ~flow.free).any(axis=1)
-        pieces = np.where(flow.free, chunk.piece[flow.rows], np.nan)
+        needed_a = np.where(_is_right(chunk, flow), FULL, 1.0) * relay.setting_a
+        is_over = (_amperes(chunk, at, flow, *flow.fair) >= needed_a) | _are_spent(chunk, flow)
+        if not relay.lines:  # they shed what they cannot carry onto one that is not free
+            is_over |= ~flow.free[:, relay.watches] & flow.overload
+        some_held = np.asarray((flow.converters & ~flow.free).any(axis=1))
+        pieces = np.where(flow.free & chunk.healthy[flow.rows], chunk.piece[flow.rows], np.nan)
         apart = np.fmin.reduce(pieces, axis=1) < np.fmax.reduce(pieces, axis=1)
+        if apart.any():
+            apart &= _amperes(chunk, at, flow, flow.fair_in_pieces) >= FULL * relay.setting_a
         for row in range(len(flow.rows)):
             if is_over[row]:
                 forced.append("held" if some_held[row] else "overload")
@@ -106,19 +114,20 @@ def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
     return forced[-1] if 2 * len(forced) >= len(rows) else None
 
 
-def _is_beyond_them(chunk: Chunk, relay: Relay, flow: SectionFlow) -> Array:
-    """Where the free converters had nothing left to give, or are not to answer for this one.
+def _is_right(chunk: Chunk, flow: SectionFlow) -> Array:
+    """Where the grid is as near to equal shares at nominal voltage as `agreement` asks."""
+    rows, fair, grid = flow.rows, flow.fair[0], chunk.setting.grid
+    mean = (chunk.voltage[rows] * flow.converters).sum(axis=1) / flow.converters.sum(axis=1)
+    unequal = np.abs(chunk.share[rows] - fair.share) > SHARE_LIMIT + grid.sheet.current_error
+    return np.asarray((np.abs(mean - 1) <= MEAN_VOLTAGE_LIMIT) & ~(unequal & flow.free).any(axis=1))
 
-    They answer for one that is not free only if they let its voltage leave the limits needlessly.
-    """
-    rows, limits = flow.rows, chunk.setting.case.settings.limits.voltage
+
+def _are_spent(chunk: Chunk, flow: SectionFlow) -> Array:
+    """Where no converter is free, or the free ones have nothing left to give."""
     spent = ~flow.free.any(axis=1)
     for at_limit in (chunk.at_ceiling, chunk.at_floor):
-        spent |= (at_limit[rows] | ~flow.free).all(axis=1) & flow.strained
-    if relay.lines:
-        return np.asarray(spent)
-    dragged = near_a_limit(chunk.voltage[rows, relay.watches], limits) & ~flow.overload
-    return np.asarray(spent | ~(flow.free[:, relay.watches] | dragged))
+        spent |= (at_limit[flow.rows] | ~flow.free).all(axis=1) & flow.strained
+    return np.asarray(spent)
 
 
 def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
@@ -139,11 +148,11 @@ def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
         return "step"
     for before in befores.tolist():
         flows_then = _flows_at(chunk, relay, np.array([before]))
-        beyond = (amperes[before] - _fair_amperes(chunk, at, one)[0] for one in flows_then)
-        unsteered = (
+        beyond = (amperes[before] - _amperes(chunk, at, one, *one.fair)[0] for one in flows_then)
+        kept = (
             _unsteered_amperes(chunk, at, one, before) for one in _flows_at(chunk, relay, timed)
         )
-        least_a = np.fmin.reduce(np.concatenate([amperes[timed], *unsteered]))
+        least_a = np.fmin.reduce(np.concatenate([amperes[timed], *kept]))
         if least_a - max([0.0, *beyond]) >= FULL * relay.setting_a:
             return "step"
     return None
@@ -153,30 +162,13 @@ def _unsteered_amperes(chunk: Chunk, at: int, flow: SectionFlow, since: int) -> 
     """What it would have carried, had the controllers left their setpoints as in that round."""
     setting, rows = chunk.setting, flow.rows
     grid, relay = setting.grid, setting.grid.relays[at]
-    followed = np.nan_to_num(chunk.followed[rows], nan=1.0)
-    span = range(chunk.first + since, chunk.first + int(rows[-1]) + 1)
-    is_driven = [_is_driven(setting, name, span) for name in setting.graph.names]
-    kept = np.where(is_driven | np.isnan(chunk.followed[since]), followed, chunk.followed[since])
-    (voltage, share), (kept_voltage, kept_share) = (
-        at_setpoints(chunk, flow, setpoints) for setpoints in (followed, kept)
-    )
+    more_voltage, more_share = unsteered(chunk, flow, np.full(len(rows), since))
     if relay.lines:
-        more_kw = grid.flows(kept_voltage - voltage, chunk.loads.conditions.line_closed[rows])
+        more_kw = grid.flows(more_voltage, chunk.loads.conditions.line_closed[rows])
     else:
-        more_kw = (kept_share - share) * grid.rating_kw
+        more_kw = more_share * grid.rating_kw
     more_a = more_kw[:, relay.watches] * 1000 / setting.case.island.volts
     return np.asarray(np.abs(chunk.protection["current_a"][rows, at] + more_a))
-
-
-def _is_driven(setting: Setting, node: str, rounds: range) -> bool:
-    """Whether malware moves its converter then. One that only lies in messages does not."""
-    return any(
-        hit.node == node
-        and hit.event.traits.moves_converter
-        and hit.start < rounds.stop
-        and rounds.start < hit.until
-        for hit in setting.case.hits
-    )
 
 
 def _is_their_limit(chunk: Chunk, relay: Relay) -> bool:
@@ -188,31 +180,33 @@ def _is_their_limit(chunk: Chunk, relay: Relay) -> bool:
 
 
 def _flows_at(chunk: Chunk, relay: Relay, rows: Array) -> list[SectionFlow]:
-    """Of the section that it is in, in each of these rounds."""
+    """Of the section that it is in, in each of these rounds.
+
+    A lie can drag the liar's own converter along, whose controller follows its neighbors too.
+    """
     bus = chunk.setting.grid.names.index(relay.bus)
-    return [
-        SectionFlow(chunk, flow.rows[inside], flow.buses[inside])
-        for flow in flows(chunk, rows)
-        if (inside := flow.buses[:, bus]).any()
-    ]
+    sections = flows(chunk, rows, free_converters(chunk) | steered_liars(chunk))
+    return [flow.during(flow.buses[:, bus]) for flow in sections if flow.buses[:, bus].any()]
 
 
-def _fair_amperes(chunk: Chunk, at: int, flow: SectionFlow) -> Array:
-    """The least that it would have carried, had the free converters shared equally."""
+def _amperes(chunk: Chunk, at: int, flow: SectionFlow, *cases: LoadFlow) -> Array:
+    """The least that it would have carried in these load flows.
+
+    A converter that is not free follows the voltage, whose mean they may leave a little off.
+    """
     grid, rows, volts = chunk.setting.grid, flow.rows, chunk.setting.case.island.volts
     relay, now = grid.relays[at], chunk.loads.conditions
     which = relay.watches
     if not relay.lines:
-        on_droop = flow.setpoints - flow.fair[-1].voltage[:, : len(grid.is_converter)]
-        on_droop = (on_droop / grid.sheet.droop).clip(now.min_share[rows], now.max_share[rows])
-        on_droop = (on_droop * np.sign(chunk.share[rows])).clip(0)  # it may have followed a sag
-        shares = [np.where(flow.free, one.share, on_droop)[:, which] for one in flow.fair]
+        way = np.sign(chunk.share[rows])
+        on_droop = (flow.on_droop(cases[-1], way) * way).clip(0)  # it may have followed a sag
+        shares = [np.where(flow.free, one.share, on_droop)[:, which] for one in cases]
         return np.asarray(np.abs(shares).min(axis=0) * 1000 * grid.rating_kw[which] / volts)
-    # The stated resistances are not the true ones, so they tell only how the current would change.
+    # The grid may not be at rest, so the flows tell only how the current would change.
     closed = now.line_closed[rows]
     given_kw = -drawn(now, chunk.bus_voltage)[rows] * flow.buses
     given_kw[:, : len(grid.is_converter)] += chunk.share[rows] * grid.rating_kw * flow.converters
     as_given = np.array([kw @ grid.impedance(on) for kw, on in zip(given_kw, closed, strict=True)])
-    more_kw = np.array([grid.flows(one.voltage - as_given, closed)[:, which] for one in flow.fair])
+    more_kw = np.array([grid.flows(one.voltage - as_given, closed)[:, which] for one in cases])
     fair_a = chunk.protection["current_a"][rows, at] + more_kw * 1000 / volts
     return np.asarray(np.abs(fair_a).min(axis=0))

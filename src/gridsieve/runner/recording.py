@@ -80,7 +80,7 @@ def record(
         exits.enter_context(_fixed(scenario))
         precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
         _check_rig(checked, drive_rig)
-        scenario = rehearsed(scenario, workers)
+        scenario = rehearsed(scenario, engine, workers)
         if engine == "virtual":
             from gridsieve.engine import virtual
 
@@ -125,12 +125,13 @@ def _fixed(scenario: Scenario) -> AbstractContextManager[object]:
     return plugins.fixed(scenario)
 
 
-def rehearsed(scenario: Scenario, workers: int | None) -> Scenario:
+def rehearsed(scenario: Scenario, engine: str, workers: int | None) -> Scenario:
     if not any(event.attack == "stealth" for event in scenario.events):
         return scenario
     from gridsieve.engine.virtual import rehearsal
 
-    return rehearsal.rehearsed(scenario, cores=workers)
+    whole = engine == "virtual" and not scenario.open_ended
+    return rehearsal.rehearsed(scenario, cores=workers, whole=whole)
 
 
 def _check_rig(scenario: Scenario, allowed: bool) -> None:

@@ -57,7 +57,7 @@ class Simulation(Generic[Result]):
             Place("agents").choose("role", role, ROLES)
         with plugins.fixed(scenario):
             precheck(scenario, scenario.name, plug_ins=True)
-            self._scenario = _with_agents(recording.rehearsed(scenario, None), roles)
+            self._scenario = _with_agents(recording.rehearsed(scenario, "virtual", None), roles)
             with recording.claim(self._scenario, out, "virtual", None, sync=True):
                 job = fleet.job_of(self._scenario, out, True, None, None)
         job.foreign, job.copy, job.worlds = False, None, self._world

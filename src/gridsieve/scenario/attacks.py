@@ -13,6 +13,7 @@ class Traits(NamedTuple):
     forges: bool = False  # it sends a chosen value, with the rest of the message made to fit
     spoofs: bool = False  # its controller and its converter act on false readings
     drives: bool = False  # it moves its converter, and its messages stay true
+    misreads: bool = False  # it may tell a false voltage of its bus
     accuses: bool = False  # it may accuse honest nodes
     must_lie: bool = True  # if it never sends a false value, it has not happened
     # What it sends, if that can be the very truth: the event's values, or its earlier estimates.
@@ -35,21 +36,25 @@ ATTACKS: Final = {
     "offset": Traits(VALUES, shaped=True, plain=True),
     "ramp": Traits(VALUES, plain=True),
     "random": Traits(plain=True),
-    "replay": Traits(("age",), plain=True, repeats="estimates"),
+    "replay": Traits(("age",), plain=True, misreads=True, repeats="estimates"),
     "two_faced": Traits(VALUES, shaped=True, plain=True),
-    "forge": Traits(VALUES, forges=True, fuzz_weight=2),
-    "stealth": Traits(("direction",), fuzz_weight=2, search_weight=3),
-    "probe": Traits(("direction",)),
+    "forge": Traits(VALUES, forges=True, misreads=True, fuzz_weight=2),
+    "stealth": Traits(("direction",), misreads=True, fuzz_weight=2, search_weight=3),
+    "probe": Traits(("direction",), misreads=True),
     "frame": Traits(accuses=True, must_lie=False),
-    "garbage": Traits(plain=True),
-    "spoof": Traits(VALUES, shaped=True, spoofs=True, fuzz_weight=4, search_weight=8),
+    "garbage": Traits(plain=True, misreads=True),
+    "spoof": Traits(
+        VALUES, shaped=True, spoofs=True, misreads=True, fuzz_weight=4, search_weight=8
+    ),
     "drive": Traits(drives=True, fuzz_weight=2),
-    "byzantine": Traits(accuses=True, must_lie=False, fuzz_weight=8, search_weight=24),
+    "byzantine": Traits(
+        misreads=True, accuses=True, must_lie=False, fuzz_weight=8, search_weight=24
+    ),
     # It is drawn as false data on its channel.
     "actuator": Traits(VALUES, shaped=True, drives=True, fuzz_weight=0, search_weight=0),
     "breaker": Traits(must_lie=False, fuzz_weight=0),  # the fuzzer draws it with its splits
 }
-PLUG_IN: Final = Traits((*VALUES, "age", "direction"), accuses=True)
+PLUG_IN: Final = Traits((*VALUES, "age", "direction"), misreads=True, accuses=True)
 _NO_ATTACK: Final = Traits(must_lie=False)
 
 

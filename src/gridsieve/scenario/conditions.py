@@ -35,26 +35,19 @@ class Conditions(NamedTuple):
         return self.power_kw + self.current_kw + self.resistance_kw
 
 
-class Late(NamedTuple):
-    """An event that the plant had late."""
-
-    told: int  # the round in which it was told
-    until: int  # when that ended it. One that came when it was over ran its length from then.
-
-
 def conditions(
-    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, Late] = {}
+    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, range] = {}
 ) -> Conditions:
     """What the plant faces in the rounds from `start` up to, but not including, `stop`.
 
-    ``late`` goes by the events' numbers.
+    ``late`` has the real rounds of the events that it was told late, by their numbers.
     """
     timely = [
         replace(event, nodes=[], lines=[]) if number in late else event
         for number, event in enumerate(scenario.events)
     ]
     schedule = Schedule(replace(scenario, events=timely), island)
-    coming = sorted((one.told, number) for number, one in late.items())
+    coming = sorted((one.start, number) for number, one in late.items())
 
     def moves() -> Iterator[int]:
         round = start
@@ -63,8 +56,7 @@ def conditions(
                 told, number = coming.pop(0)
                 schedule.advance(told - 1)
                 event = scenario.events[number]
-                until = event.until and max(event.until, late[number].until)
-                schedule.apply(number, replace(event, until=until))
+                schedule.apply(number, replace(event, until=event.until and late[number].stop))
             schedule.advance(round)
             yield round
             round = min([schedule.due, *(told for told, _ in coming[:1])])

@@ -146,7 +146,7 @@ def test_the_gravest_incident_comes_before_the_fleet(tmp_path):
     lie = HIJACK | {"at": 210, "share": 1.5, "voltage": 0.8}
     result = run(tmp_path / "run", lie, rounds=500, control={"policy": "average"})
     breaking = [one for one in result.verdict.incidents if one.breaks]
-    gravest = min(breaking, key=lambda one: (bool(one.cause), -one.seconds))
+    gravest = min(breaking, key=lambda one: (bool(one.cause), -one.excess * one.seconds))
     top = words_of(result).partition(" Fleet ")[0]
     assert f"The gravest incident {gravest.node}" in top
 

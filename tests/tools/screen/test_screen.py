@@ -260,6 +260,8 @@ def test_nor_one_whose_row_falls_into_a_swing_but_a_lone_false_sample_at_rest_sh
     rows = pd.read_parquet(readings(grid, tmp_path)[1]).query("round % 50 == 10")
     rows.to_parquet(log := tmp_path / "log.parquet")
     assert not screen(grid, log).findings
-    rows.loc[(rows["round"] == 310) & (rows["node"] == "i/2"), rows.filter(like="voltage").columns[0]] *= 1.03
+    rows.loc[
+        (rows["round"] == 310) & (rows["node"] == "i/2"), rows.filter(like="voltage").columns[0]
+    ] *= 1.03
     rows.to_parquet(log)
     assert [one.node for one in screen(grid, log).findings] == ["i/2"]

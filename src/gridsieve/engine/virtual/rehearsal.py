@@ -42,12 +42,17 @@ _ALARMS = (SUSPECT, FAULTY, HIJACKED)
 _Alarms = dict[tuple[int, int], int]  # by observer and liar, the round of the first
 
 
-def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> Scenario:
-    """With ``sizes`` for each ``stealth`` from this event on, wherever it faces a detector."""
+def rehearsed(
+    scenario: Scenario, since: int = 0, cores: int | None = None, *, whole: bool = False
+) -> Scenario:
+    """With ``sizes`` for each ``stealth`` from this event on, wherever it faces a detector.
+
+    The ``whole`` run is rehearsed where no clock waits for that.
+    """
     jobs = []
     for part, numbers in zip(split(scenario), event_numbers(scenario), strict=True):
         if _has_stealth(part) and (plugins.specs(part) or faces_a_detector(part)):
-            jobs.append((part, numbers, bisect_left(numbers, since)))
+            jobs.append((part, numbers, bisect_left(numbers, since), whole))
     found: list[dict[int, Event]] = []
     if jobs:
         with plugins.rehearser(scenario) as helper:
@@ -61,8 +66,10 @@ def rehearsed(scenario: Scenario, since: int = 0, cores: int | None = None) -> S
         for number, event in enumerate(scenario.events)
     ]
     for number, sized in (item for island in found for item in island.items()):
-        sizes = events[number].options.get("sizes", {}) | sized.options["sizes"]
-        options = events[number].options | {_UNTIL: sized.options[_UNTIL], "sizes": sizes}
+        known = events[number].options
+        options = known | {"sizes": known.get("sizes", {}) | sized.options["sizes"]}
+        if (until := min(sized.options[_UNTIL], known.get(_UNTIL, NEVER))) < scenario.rounds:
+            options[_UNTIL] = until
         events[number] = replace(events[number], options=options)
     return replace(scenario, events=events)
 
@@ -101,12 +108,12 @@ def _with_size(event: Event, part: Scenario, lie: Lie) -> Event:
 
 
 def _size_all(
-    jobs: list[tuple[Scenario, list[int], int]], cores: int | None
+    jobs: list[tuple[Scenario, list[int], int, bool]], cores: int | None
 ) -> list[dict[int, Event]]:
     return list(workers.each(lambda job: _size_island(*job), jobs, cores))
 
 
-def _size_island(part: Scenario, numbers: list[int], since: int) -> dict[int, Event]:
+def _size_island(part: Scenario, numbers: list[int], since: int, whole: bool) -> dict[int, Event]:
     """By event's number. Bursts share a size, and each attack is sized beside the earlier ones."""
     if not faces_a_detector(part):
         return {}
@@ -118,34 +125,42 @@ def _size_island(part: Scenario, numbers: list[int], since: int) -> dict[int, Ev
             attacks.setdefault(repr(replace(event, at=0, until=None)), {})[number] = event
     sized: dict[int, Event] = {}
     for bursts in attacks.values():
-        lie, until = _size(part, events | sized, bursts)
+        lie, until = _size(part, events | sized, bursts, whole)
         for number, event in bursts.items():
             event = replace(event, options=event.options | {_UNTIL: until})
             sized[number] = _with_size(event, part, lie)
     return sized
 
 
-def _size(part: Scenario, others: dict[int, Event], bursts: dict[int, Event]) -> tuple[Lie, int]:
-    """The lie, and the round in which its rehearsal ended."""
+def _size(
+    part: Scenario, others: dict[int, Event], bursts: dict[int, Event], whole: bool
+) -> tuple[Lie, int]:
+    """The lie, and the round from which a catch of it does not show that none would pass."""
     first = next(iter(bursts.values()))
     last = max(event.until or NEVER for event in bursts.values())
     end = min(last + _AFTERMATH, part.rounds)
     spans = [range(max(first.at - a, 0), min(first.at + b, end)) for a, b in (_SHORT, _LONG)]
-    lie, failures = grossest(first), []
+    if whole:
+        spans[-1] = range(part.rounds)
+    lie, until, failures = grossest(first), first.at, []
     for rounds in (distinct := dict.fromkeys(spans)):
         try:
             rehearsal = _Rehearsal(part, others, bursts, rounds)
         except SimulatorError as error:  # a plug-in may need rounds that this span lacks
             failures.append(error)
-        else:
-            lie = _greatest(lie, rehearsal.passes)
+            continue
+        if (passing := _greatest(lie, rehearsal.passes)) is None:
+            return _scaled(lie, _PARTS[-1]), NEVER  # the detector truly catches it
+        lie = passing
+        if rounds.start == 0:  # or the run's detectors will have seen more than these
+            until = rounds.stop
     if len(failures) == len(distinct):
         raise failures[-1]
-    return lie, spans[-1].stop
+    return lie, until
 
 
-def _greatest(lie: Lie, passes: Callable[[Lie], bool]) -> Lie:
-    """Each of its four values is cut down by itself, and then all together."""
+def _greatest(lie: Lie, passes: Callable[[Lie], bool]) -> Lie | None:
+    """That passes, if any does. Each of its four values is cut down by itself, and then all."""
     if passes(lie):
         return lie
     alone = []
@@ -154,8 +169,7 @@ def _greatest(lie: Lie, passes: Callable[[Lie], bool]) -> Lie:
         part = _greatest_part(only, passes) if value else 0.0
         alone.append(value if part == 1.0 else _MARGIN * part * value)
     part = _greatest_part(tuple(alone), passes) if any(alone) else 0.0
-    # If no lie passes, the detector is shown the least one, and truly catches it.
-    return _scaled(tuple(alone), part) if part else _scaled(lie, _PARTS[-1])
+    return _scaled(tuple(alone), part) if part else None
 
 
 def _greatest_part(lie: Lie, passes: Callable[[Lie], bool]) -> float:

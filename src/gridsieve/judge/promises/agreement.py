@@ -17,10 +17,12 @@ from gridsieve.judge.steering import Steering
 from gridsieve.judge.terms import (
     CALM,
     FAULTY,
+    MEAN_VOLTAGE_LIMIT,
     NEAR_LIMIT,
     OK,
     PHYSICS,
     QUIET,
+    SHARE_LIMIT,
     SLOW_WAY,
     STATUS_NAMES,
     SUSPECT,
@@ -30,8 +32,6 @@ from gridsieve.judge.terms import (
 )
 
 ESTIMATE_LIMIT = 0.005
-MEAN_VOLTAGE_LIMIT = 0.01
-SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
 _PER_UNWITNESSED = 0.1  # of the mean voltage, for the fraction of converters that nobody can check
 _DARK = 0.001  # of a voltage. A dead bus can keep more, if no load drains it.
 _NEAR_FULL = 0.03  # of a share
@@ -83,7 +83,7 @@ class Agreement(Check):
             unsure = unsure + readings.blur(sheet.current_noise)
         # Two shares may differ by both ammeters' errors. The limit is that of two of the best.
         least = float(unsure[converters].min())
-        self._share_limit = max(SHARE_BASE_LIMIT, share_step) + 2 * least
+        self._share_limit = max(SHARE_LIMIT, share_step) + 2 * least
         self._more_unsure = unsure - least
 
     def learn(self) -> None:
@@ -194,7 +194,7 @@ class Agreement(Check):
         sharing = chunk.healthy[rows] & flow.converters
         stuck = sharing & ~chunk.syncs.can_commit[rows]
         voltage, share, _ = flow.shared_equally(sharing, chunk.share[rows])
-        droop = self.setting.grid.sheet.droop
+        droop = self.setting.grid.droop
         offsets = np.where(stuck, chunk.followed[rows] - droop * share - voltage[:, :size], np.nan)
         low, high = np.fmin.reduce(offsets, axis=1), np.fmax.reduce(offsets, axis=1)
         impossible = np.maximum(high, -low) > self._mean_limit

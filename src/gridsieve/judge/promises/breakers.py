@@ -9,6 +9,7 @@ import numpy as np
 
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.graph import alike
 from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.terms import LEFT_OUT, QUIET, VERDICT_NAMES, Array
 
@@ -50,14 +51,13 @@ def _contradicted(chunk: Chunk, liar: int, hit: CaseHit) -> Array:
             is_closed = closed[:, list(breaker.lines)].all(axis=1)
             sees |= np.outer(is_closed, np.isin(neighbors, breaker.watchers))
     sees &= chunk.healthy[:, neighbors] & chunk.in_touch[:, edges]
-    piece = chunk.piece[:, neighbors]
-    witnesses = ((piece[:, :, None] == piece[:, None]) & sees[:, None]).sum(axis=2)
+    witnesses = (alike(chunk.piece[:, neighbors]) & sees[:, None]).sum(axis=2)
 
     first = hit.until if hit.first_lie is None else hit.first_lie
     lies = (chunk.rounds >= first) & (chunk.rounds < hit.until)
     lies &= ~chunk.honest[:, liar] & (hit.event.every == 1)
     for node, other in setting.hits("hijack"):  # another attack may sign other readings, or none
         if node == liar and other is not hit:
-            lies &= (chunk.rounds < other.start) | (chunk.rounds >= other.until)
+            lies &= ~other.lasts(chunk.rounds)
     result: Array = lies[:, None] & (witnesses > max(setting.case.settings.control.f, 1))
     return result

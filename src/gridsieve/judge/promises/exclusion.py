@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridsieve.judge import chunks, windows
+from gridsieve.judge import marks, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.scorecard import Scorecard
 from gridsieve.judge.setting import Setting
@@ -35,7 +35,7 @@ class Exclusion:
         verdicts = np.where(rows["left_out"][ours] > 0, SUSPECT, TRUSTED)
         writes = rows["round"][ours], rows["observer"][ours], verdicts
         before = np.where(chunk.leaves_out[:, liar], SUSPECT, TRUSTED)
-        held = chunks.replay(chunk, before, nodes, writes)
+        held = marks.replay(chunk, before, nodes, writes)
 
         trusts = np.zeros(chunk.healthy.shape, bool)
         if setting.case.takes_readings:

@@ -7,7 +7,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Rows
-from gridsieve.judge.terms import NEVER, SHARE_OFF, VOLTAGE_OFF, Array
+from gridsieve.judge.terms import SHARE_OFF, VOLTAGE_OFF, Array
 
 
 class LinkOfLiar:
@@ -92,10 +92,10 @@ class LinkOfLiar:
 
     def _ours(self, rows: Rows, sent: str) -> Array:
         """A spoof's false readings outlast each lying round, and those carry no plain lie."""
-        ours = (rows["event"] == self.hijack.hit.number) & (rows["node"] == self.hijack.node)
-        if (event := self.hijack.hit.event).traits.spoofs:
-            ours &= (rows[sent] - event.at) % event.every == 0
-            ours &= rows[sent] < (event.until or NEVER)
+        hit = self.hijack.hit
+        ours = (rows["event"] == hit.number) & (rows["node"] == self.hijack.node)
+        if hit.event.traits.spoofs:
+            ours &= hit.is_due(rows[sent])
         result: Array = ours & (rows["to"] == self.observer)
         return result
 

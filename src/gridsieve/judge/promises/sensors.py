@@ -22,7 +22,6 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.scenario import sheets
-from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Event
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 from gridsieve.system.caching import cached_property
@@ -116,7 +115,7 @@ class BrokenSensors:
         """Three masks of the edges with an honest subject: broken, far off, and glaringly so."""
         found = np.zeros((3, *chunk.present.shape), bool)
         for node, hit in hits:
-            lasts = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
+            lasts = hit.lasts(chunk.rounds)
             if hit.event.sensor == "contact":
                 far = glaring = lasts & self._open_under_load(chunk, node, hit)
             else:
@@ -135,9 +134,7 @@ class BrokenSensors:
         watched = [one.lines for one in grid.breakers if node in one.watchers]
         if hit.event.fault == "stuck":
             read = max(hit.start - 1, 0)
-            (closed,) = conditions(
-                case.settings, case.island, read, read + 1, case.late
-            ).line_closed
+            (closed,) = case.conditions(read, read + 1).line_closed
             watched = [lines for lines in watched if not closed[list(lines)].all()]
         lines = np.intersect1d(grid.lines_at(node), [line for one in watched for line in one])
         flow_kw = grid.least_flows(chunk.bus_voltage, chunk.stated.line_closed)[
@@ -147,7 +144,7 @@ class BrokenSensors:
         flows = np.asarray((flow_kw > hidden * case.island.base_kw[node]).any(axis=1))
         for other, fault in self._hits:
             if other == node and fault is not hit and fault.event.sensor in ("line", "contact"):
-                flows &= (chunk.rounds < fault.start) | (chunk.rounds >= fault.until)
+                flows &= ~fault.lasts(chunk.rounds)
         return windows.streak(flows) > TIMELY
 
     def _far_off(self, chunk: Chunk, node: int, event: Event) -> Array:

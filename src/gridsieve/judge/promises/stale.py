@@ -4,6 +4,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.misled import outvoted
 from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
@@ -143,7 +144,7 @@ class Stale(Check):
         groundless = clean[:, None] | faulty | (inside & silent)
         # Outside the assumptions, far ends or fellow watchers can make a node doubt its own sensor,
         # and its message that says so may arrive after they have returned.
-        beset = ~inside & self._contradicted(chunk)
+        beset = ~inside & outvoted(chunk) if faulty.any() else np.zeros_like(chunk.present)
         says_so = chunk.present & (chunk.status != OK)  # another status may hide `sensor_fault`
         misled = windows.lately(beset, TIMELY) & windows.lately(says_so, NOTICE)
         misled = misled[:, graph.subject] & faulty & ~silent & ~clean[:, None]
@@ -172,15 +173,6 @@ class Stale(Check):
         self.scorecard.sweep(
             chunk, "switching is not blamed", false & switched, describe_switching, exceptions
         )
-
-    def _contradicted(self, chunk: Chunk) -> Array:
-        """By node: a far end is compromised, or two fellow watchers may show false contacts."""
-        grid, timeline = self.setting.grid, self.timeline
-        found: Array = ~timeline.sound[chunk.stretch] @ grid.far_ends > 0
-        false = timeline.miscounts[chunk.stretch] | timeline.slanders[chunk.stretch]
-        if false.any():  # a reading outlasts its lie
-            found |= windows.lately(false, QUIET) @ grid.fellow_watchers > 1
-        return found
 
     def _innocent(self, chunk: Chunk) -> Array:
         """The edges whose subject has had the 200 rounds that promise 6 gives to trust it again.
