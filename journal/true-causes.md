@@ -77,3 +77,20 @@ Raising the voltage would have relieved it, but nobody could know: a line's curr
 A second wrong guess was that a failing best case is the only proof. After a step that gensets cannot follow, all of them stay at their ceilings while the sag itself raises the currents. The best case knows only the other, high solution. So a proof now lasts for as long as no free converter has had anything left to give.
 
 **The lines' stated error** had cost 13 of 65 runs their cause. The built-in plant draws its true resistances and droops from the seed, so the judge now takes those, and needs no slack.
+
+These are the unsafe runs among 2,000 new seeds from 150000000, put to the same linear program.
+
+| rounds | beyond saving | marginal | savable |
+|---|---|---|---|
+| `overload`, `weak_lines` or `held` | 4,266 | 1 | **0** |
+| `unseen` or `step`, which only an all-knowing controller could have saved | 55 | 49 | 423 |
+| no cause | **24** | 44 | 391 |
+
+Of those seeds, 82 fail, or 4.1%. Grouped by the events in force and the clause that broke:
+
+| runs | mechanism |
+|---|---|
+| 28 | A `spoof` swings its converter, and `agreement` breaks. No message can stop a converter. A slower report would hide the estimates' spread, and leave the true shares as far apart, so I did not build it. |
+| 33 | The grid is unsafe beside converters that are frozen, cut off or hijacked. In those that I read, only unequal shares or another mean voltage would have saved it. |
+| 9 | The same with healthy controllers, at the edge of an overload. Loads of fixed power would fit near the upper voltage limit, and the controllers stay near the lower. |
+| 12 | `agreement` breaks otherwise, in eight beside full disks. |

@@ -173,7 +173,7 @@ def test_if_the_others_could_have_relieved_it_they_must_not_have_known(
 ):
     still.add_event(200, do, "i/1", **keys)
     still.set("rounds", rows("i/1", 300, 330), status="degraded")
-    still.set("plant", "300 <= round <= 330", voltage=voltage)
+    still.set("plant", "300 <= round <= 330", voltage=voltage, share=0.29 / voltage)
     still.set("plant", rows("i/1", 300, 330), share=1.1)
     assert cause(still, "i/1", "share") == expected
 
