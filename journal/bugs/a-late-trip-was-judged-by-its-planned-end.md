@@ -11,4 +11,4 @@ So the judge saw no trip, beside a converter that flagged its limit. One machine
 With the same delay, a `cut`, a `sensor` fault and two kinds of `hijack` gave no false break.
 
 **Of the same kind.** The duty to catch a plain lie of a `spoof` ended in the event's planned round too. All rules now ask the hit when it lasts and when it lies.
-A late hijack or sensor fault kept its planned beginning, in case its node had run on unlogged. The other hosts' logs say whether they heard that node then, so only that keeps it.
+A late hijack or sensor fault kept its planned beginning, in case its node had run on unlogged. It now begins in the first round that its node logged, or in which another host heard it.

@@ -190,9 +190,9 @@ class Deliveries:
         event, island = self._events[hit.event], self._island.name
         if late := self._prolonged.get(hit.event):
             hit.until = late.until if late.until <= self._rounds else None
-            leaves_marks = event.kind.compromises or event.kind.attacks
-            if not (leaves_marks and self._homes[hit.node].was_heard(event.at, event.until or 0)):
-                hit.round = late.round  # or else it began on time too, in rounds that were lost
+            hit.round = max(event.at, late.round)
+            if event.kind.compromises or event.kind.attacks:  # a part may have run before
+                hit.round = self._homes[hit.node].first_run(event.at, hit.round)
         if hit.event in self._cut_short:
             cut = self._cut_short[hit.event]
             own_end = late.until if late else cut.until

@@ -103,16 +103,15 @@ class Witness:
 
     def may_have_run(self, first: int, until: int) -> bool:
         """Whether it logged any of these rounds, or another machine may have heard it then."""
-        if self.logged.within(first, until):
-            return True
         later = (life for life in self.lives if (life.successor or NEVER) > first)
         due = [life for life in later if life is self.lives[0] or life.first_round < until]
-        return any(life.heard is None for life in due) or self.was_heard(first, until)
+        return any(life.heard is None for life in due) or self.first_run(first, until) < until
 
-    def was_heard(self, first: int, until: int) -> bool:
-        """Whether another machine may have got a message that it sent in these rounds."""
+    def first_run(self, first: int, until: int) -> int:
+        """The first of these rounds that it logged, or may have been heard in, or ``until``."""
         heard = Spans(span for life in self.lives for span in life.heard or ())
-        return bool(heard.widened(0, TIMELY_ROUNDS).within(first, until))
+        ran = (self.logged | heard.widened(0, TIMELY_ROUNDS)).within(first, until)
+        return min((start for start, _ in ran), default=until)
 
     def faults(
         self, nodes: list[str], ordered: dict[str, list[tuple[int, int | None]]]
