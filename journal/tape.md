@@ -69,8 +69,39 @@ All but one of those 21 had `--spread`. That one injects `garbage` about when it
 ## What is left
 
 - With `--spread`, the other hosts have heard a failed host's last rounds, which no tape has. Their state then differs for good. Only a snapshot of each controller, or confirming rounds before they count, would mend that.
-- Gathering still matches fingerprints for arrivals and losses. The stamp makes that needless, but the judge that follows a run would have to decode the tape, at a few µs for each controller's round.
-- `fuzz` does not yet shrink a live run by its tape.
+
+## What the tape does not make needless
+
+The plan was to delete the matching of fingerprints once deliveries were on the tape. Reading each use showed that little could go.
+
+| part | what it needs that the tape lacks |
+|---|---|
+| `departures` and `receipts` | What left a sender. The tape has only what came, and a loss is the difference. It also has no datagram's size, by which a link that drops large ones is found, and no count of a socket's drops. |
+| `blackholes` | The same. It must also go on where a budget has ended the tape, and on a rig, which has none. |
+| `arrivals` | Which datagrams were lies, and which a policy was shown. Virtual runs need it too, and they have no tape. |
+
+The logs of older formats need the last two as they are, so they would only move. To put the departures on the tape would add a byte for each link and round to its 2 for each controller. None of this was built.
+
+## Shrinking a live run
+
+A replay takes its faults, its events' real rounds and its missing rows from the live run, and the judge goes by those. So a smaller case may change only what leaves them true.
+
+| taken out | why, or why not |
+|---|---|
+| Other islands, later rounds, and events of the plant and of malware | They leave no trace in the timing. |
+| A datagram's coming in its own round | It comes in the next, as on the virtual engine, which no promise can mind. |
+| Crashes, pauses, cuts and slow disks | Not done. The tape has no names for the datagrams that they kept back, so the link would stay down with no event to excuse it. |
+
+Each list is tried whole, and then by halves. `wraps.c` went from 500 rounds to 220, with early datagrams in one round at three nodes, in 13 s.
+The result is a replay that keeps the tape that it followed, in the operations' long forms. A list of cuts to apply to the live folder would have needed no encoder, but could not be handed on by itself.
+
+## Debuggers
+
+The manual first said to attach `gdb -p` to a replay's program. Tried for real, the replay of 500 rounds had ended before gdb had started. `--debug NODE` now holds the replay until the program has a tracer.
+
+## A tape from a stranger
+
+A tape may unpack to 1 MiB and 512 bytes for each controller and round. Under the earlier limit of 1 GiB alone, a few hundred bytes of bzip2 could hold hundreds of millions of idle operations, each of which was decoded.
 
 ## Stepping
 
@@ -86,6 +117,8 @@ An epoch's tape counts up to the next epoch's first round, and the replay's stor
 | A `damaged` crash cuts a store anywhere in its file, and a store that is put back has no blank pages at its end. | The replay shortens it too. |
 | A round that a kill cut short noted marks in the replay alone. | It notes none. |
 | Under overload, a crash's signal can come after the last round. The replay dropped that row of `events`, and called the event unrun. | It keeps it. |
+
+A fifth showed in 1 of 100 later runs. A crash had put back an old disk in rounds that were then lost, so the store counted its writes anew, and the replay's older write passed for the last. The head now has the whole store, which replaces the replay's if such a crash may have fallen there.
 
 One of about 135 random runs differed without any takeover. In a burst of crashes, a start found its store damaged already. Probably the start before it was killed between damaging the store and taping that.
 

@@ -104,6 +104,7 @@ def draw(seed: int) -> Draw:
     if has("program", 0.3):
         nodes = ["side/0", island.nodes[0]]
         tables["program"] = [{"nodes": nodes, "command": [sys.executable, "law.py"]}]
+        tables["program"][0]["contacts"] = bool(has("contacts", 0.5))
     if has("own plant", 0.15):
         tables["island"][0]["plant"] = f"{EXAMPLES / 'batteries.py'}:Batteries"
     if random := has("strict time", 0.5):

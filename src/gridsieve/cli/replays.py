@@ -1,13 +1,11 @@
 """The ``replay`` command."""
 
-import shlex
 from pathlib import Path
 
 import click
 
 from gridsieve.cli import runs, shell
 from gridsieve.cli.shell import Answer
-from gridsieve.errors import InputError
 
 
 @shell.command
@@ -22,7 +20,8 @@ from gridsieve.errors import InputError
     metavar="COMMAND",
     help="Run this in place of the run's program. If it had several, give one for each.",
 )
-@click.option("--trust-code", is_flag=True, help="Allow running the code that DIR holds or names.")
+@shell.trust_option
+@click.option("--debug", metavar="NODE", help="Wait for a debugger as this node's program starts.")
 @click.option("--trace", metavar="NODE", help="Write what this node got and did to a table.")
 @shell.workers_option
 @runs.report_option
@@ -33,6 +32,7 @@ def replay(
     policy: str | None,
     commands: tuple[str, ...],
     trust_code: bool,
+    debug: str | None,
     trace: str | None,
     workers: int | None,
     report: bool,
@@ -40,18 +40,15 @@ def replay(
     """Compute a live run again from its tape, with the same code or with yours, and judge that."""
     from gridsieve.runner import replaying
 
-    try:
-        programs = [shlex.split(command) for command in commands]
-    except ValueError as error:
-        raise InputError(f"--program: {error}") from None
     replaying.replay(
         folder,
         out,
         island=island,
         policy=policy,
-        programs=programs,
+        programs=shell.commands(commands),
         trust_code=trust_code,
         trace=trace,
+        debug=debug,
         workers=workers,
     )
     return runs.judged(out, workers, report)

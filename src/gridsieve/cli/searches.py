@@ -43,6 +43,16 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
 @click.option("--splits", is_flag=True, help="Also draw splits, and lies about breakers.")
 @click.option("--protection", is_flag=True, help="Also draw relays, cut-outs and ramps.")
 @click.option("--reserves", is_flag=True, help="Also draw sources that hold back.")
+@click.option(
+    "--program",
+    "commands",
+    multiple=True,
+    metavar="COMMAND",
+    help="Run this on every converter, or in place of a live run's program.",
+)
+@click.option("--screens", is_flag=True, help="That program screens.")
+@click.option("--contacts", is_flag=True, help="That program reads breaker contacts.")
+@shell.trust_option
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option
@@ -56,16 +66,37 @@ def fuzz(
     splits: bool,
     protection: bool,
     reserves: bool,
+    commands: tuple[str, ...],
+    screens: bool,
+    contacts: bool,
+    trust_code: bool,
     out: Path | None,
     policy: str | None,
     workers: int | None,
 ) -> Answer:
-    """Look for a broken promise in seeded random scenarios, or in the given files."""
+    """Look for a broken promise in seeded random scenarios, or in the given files.
+
+    If FILE is the folder of a live run that broke one, shrink that run by its tape.
+    """
+    from gridsieve.scenario.model import Program
     from gridsieve.tools import fuzz
 
-    draws = wide or hardware or channels or splits or protection or reserves
+    draws = wide or hardware or channels or splits or protection or reserves or screens or contacts
+    programs = shell.commands(commands)
     if files and (draws or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
+    if len(files) == 1 and files[0].is_dir():
+        found = fuzz.shrink_run(
+            files[0], out, policy=policy, programs=programs, trust_code=trust_code
+        )
+        return Answer(found, str(found), 1)
+    if (files and programs) or programs[1:]:
+        raise InputError("--program: give one, and no file. A scenario names its own")
+    if (screens or contacts) and not programs:
+        raise InputError("--screens and --contacts need --program")
+    program = (
+        Program(nodes=[], command=one, screens=screens, contacts=contacts) for one in programs
+    )
     if seeds and seeds > sys.maxsize:
         raise InputError(f"--seeds: the limit is {sys.maxsize:,}")
     sources = files or range(start or 0, (start or 0) + (seeds or SEEDS))
@@ -83,6 +114,7 @@ def fuzz(
             splits=splits,
             protection=protection,
             reserves=reserves,
+            program=next(program, None),
         )
     return Answer(result, fuzz.describe(result), result.exit_code)
 

@@ -5,10 +5,11 @@ import functools
 import os
 import re
 import resource
+import shlex
 import stat
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -151,4 +152,17 @@ policy_option = click.option(
 )
 workers_option = click.option(
     "--workers", type=COUNT, metavar="N", help="Cores to use.  [default: all]"
+)
+
+
+def commands(given: Iterable[str]) -> list[list[str]]:
+    """The words of each ``--program``."""
+    try:
+        return [shlex.split(command) for command in given]
+    except ValueError as error:
+        raise InputError(f"--program: {error}") from None
+
+
+trust_option = click.option(
+    "--trust-code", is_flag=True, help="Allow running the code that a run folder holds or names."
 )

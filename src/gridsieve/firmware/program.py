@@ -22,6 +22,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.firmware import debugger
 from gridsieve.firmware.grace import GRACE_S, Grace
 from gridsieve.plugins import fixing, view
 from gridsieve.scenario.model import Program, Scenario
@@ -116,6 +117,7 @@ class Pipes:
     def __init__(self, program: Program) -> None:
         self.program = program
         self.stderr: int | None = None  # a descriptor for its own, in place of ours
+        self.is_debugged = False
         self.kept: ProgramProcess | None = None  # beyond a live node's end, for its parent to end
         (stdin, self.input), (self.output, stdout), (keeper, leash) = (os.pipe() for _ in range(3))
         self.far_ends = [stdin, stdout, keeper]
@@ -248,6 +250,7 @@ class ProgramProcess:
                 stdout=stdout,
                 stderr=pipes.stderr,
                 process_group=keeper.pid,
+                preexec_fn=debugger.permit if pipes.is_debugged else None,
             )
         except OSError as error:
             cause = f"could not be run: {error.strerror}"
@@ -256,6 +259,8 @@ class ProgramProcess:
             raise self._failure(cause) from None
         group.append(self._process)
         pipes.note_start(self._process.pid)
+        if pipes.is_debugged:
+            debugger.await_attached(self._process.pid, site.name)
         self._exchange(-1, _greeting(site, pipes.program))
 
     def __call__(self, own: Own, message: Message) -> float:

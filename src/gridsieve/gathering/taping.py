@@ -43,6 +43,5 @@ def _start(life: Life, track: Track, number: int, entries: log.Index) -> tapes.S
     if since < life.first_round and (key := SegmentKey(*life.cell, 0)) in entries:
         for saved in log.decode(entries[key].frame(), {number}).saved:
             for place, pages in saved.pages.items() if saved.island == number else ():
-                records = store.records(image_of(pages))
-                start.stored[place] = [one for one in records if one.round >= since]
+                start.stored[place] = list(store.records(image_of(pages)))
     return start

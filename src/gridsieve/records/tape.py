@@ -105,6 +105,31 @@ def record(item: Boot | PlantBoot | Order) -> bytes:
     return operation(op.RECORD, len(data)) + data
 
 
+def encode(item: Item) -> bytes:
+    """In the long forms, which rest on no earlier operation."""
+    match item:
+        case Confirmed():
+            return operation(op.CONFIRMED, item.round)
+        case PlantRound():
+            return operation(op.SKIP, item.round) + bytes([op.FOLLOWED]) + item.ages
+        case Round():
+            return b"".join(_of_round(item))
+    return record(item)
+
+
+def _of_round(met: Round) -> Iterator[bytes]:
+    yield operation(op.SKIP, met.round)
+    yield bytes([op.STRIDE + met.stride - 1, op.ROUND + op.NO_NEW_SAMPLE])
+    if met.sample is not None:
+        yield operation(op.OLD_SAMPLE, met.sample)
+    for name in met.heard:
+        yield operation(op.STRAY, name.place) if name.slot < 0 else operation(op.DATAGRAM, *name)
+    for moment, results in enumerate(met.polls):
+        yield bytes(op.POLL + moment * op.AT_THE_END + result for result in results)
+    for sent in met.sent.items():
+        yield operation(op.SENT, *sent)
+
+
 def decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
     """Of one stream, in blocks of whole operations. Raises ``ValueError`` if it is malformed."""
     try:

@@ -31,6 +31,7 @@ _HEAD = -2
 _LEAD = Layout("<iII")
 _PIECE_BYTES = 1 << 16  # from this size on, a piece is written
 _MOST_BYTES = 1 << 28  # of one piece: no ring holds more between two segments
+_FREE_BYTES, _MOST_ROUND_BYTES = 1 << 20, 512  # a controller's round takes about 6, unless flooded
 
 
 class Start(Struct):
@@ -40,7 +41,7 @@ class Start(Struct):
     logged: int  # its log has every row before this round, and perhaps some later ones
     ended: bool  # else its host failed, and what it ran after that is lost
     cut: int  # the first round of the next epoch
-    stored: dict[int, list[StoredPage]] = {}  # by place: what it found from such lost rounds
+    stored: dict[int, list[StoredPage]] = {}  # by place: the store that it found after those
 
 
 class Head(Struct):
@@ -107,11 +108,14 @@ class Tape:
             if not -1 <= node < nodes or max(pieces).start >= len(self.head.starts):
                 raise ValueError("a piece belongs to nobody")
 
-    def require_room(self) -> None:
-        """Raises ``InputError`` if the whole of it unpacks to too much."""
-        pieces = (piece for own in self._pieces.values() for piece in own)
-        sizes = (len(self._read(piece)) for piece in pieces)
-        Allowance(self._file).spend(self._file.stat().st_size, sizes)
+    def require_room(self, rounds: int) -> None:
+        """Raises ``ValueError`` or ``InputError`` if it unpacks to too much, for so many rounds."""
+        left = _FREE_BYTES + _MOST_ROUND_BYTES * self._nodes * rounds
+        allowance = Allowance(self._file)
+        for piece in (piece for own in self._pieces.values() for piece in own):
+            size = len(self._read(piece, min(left, _MOST_BYTES)))
+            allowance.spend(piece.size, [size])
+            left -= size
 
     def items(self, node: int) -> Iterator[tuple[Start, tape.Item]]:
         """Of a controller or the plant, each with the start of its host."""
@@ -123,14 +127,16 @@ class Tape:
                     break
                 yield starts[at], item
 
-    def _read(self, piece: _Piece) -> bytes:
+    def _read(self, piece: _Piece, most_bytes: int = _MOST_BYTES) -> bytes:
         with self._file.open("rb") as stream:
             stream.seek(piece.offset)
             packed = stream.read(min(piece.size, _MOST_BYTES))
         try:
-            data = (unpacker := bz2.BZ2Decompressor()).decompress(packed, _MOST_BYTES)
+            data = (unpacker := bz2.BZ2Decompressor()).decompress(packed, most_bytes + 1)
         except OSError:
             raise ValueError("a piece cannot be unpacked") from None
+        if len(data) > most_bytes:
+            raise ValueError("unpacked, it is larger than the limit for a run of its length")
         if not unpacker.eof:
-            raise ValueError(f"a piece is cut short, or larger than {_MOST_BYTES >> 20} MiB")
+            raise ValueError("a piece is cut short")
         return data

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import shlex
-from collections.abc import Sequence
-from contextlib import nullcontext
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -15,7 +15,7 @@ from gridsieve import plugins
 from gridsieve import scenario as scenarios
 from gridsieve.engine import replay as engine
 from gridsieve.engine.progress import Progress
-from gridsieve.engine.replay.survey import survey
+from gridsieve.engine.replay.survey import Survey, survey
 from gridsieve.errors import InputError
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario.model import Control, Island, Scenario
@@ -23,7 +23,6 @@ from gridsieve.scenario.place import Place
 from gridsieve.scenario.policies import OPTIONS
 from gridsieve.system import folders
 from gridsieve.system import workers as pools
-from gridsieve.system.version import build
 
 Steered = TypeVar("Steered", Control, Island)
 
@@ -31,6 +30,14 @@ _ASK = (
     "{folder}: a replay would run this folder's code, with your rights: {code}. "
     "If you trust it, give --trust-code"
 )
+
+
+class Code(NamedTuple):
+    """What a replay runs."""
+
+    scenario: Scenario
+    replaced: list[str]  # the names of what the user has given in place of the live run's
+    attachments: dict[str, bytes]
 
 
 def replay(
@@ -42,6 +49,7 @@ def replay(
     programs: Sequence[Sequence[str]] = (),
     trust_code: bool = False,
     trace: str | None = None,
+    debug: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
 ) -> None:
@@ -50,32 +58,48 @@ def replay(
     names = [one.name for one in original.scenario.islands]
     chosen = names if island is None else [Place(str(folder)).choose("island", island, names)]
     numbers = [names.index(name) for name in chosen]
-    as_run = original.scenario if island is None else _only(original.scenario, numbers[0])
+    as_run = original.scenario if island is None else only(original.scenario, numbers[0])
     if trace is not None:
         Place("--trace").choose("node", trace, [n for one in as_run.islands for n in one.nodes])
+    if debug is not None:
+        programmed = [node for one in as_run.programs for node in one.nodes]
+        Place("--debug").choose("node with a program", debug, programmed)
+    with using_code(folder, as_run, policy, programs, trust_code) as code:
+        surveys = list(pools.each(partial(survey, original), numbers, workers))
+        options = {"traced": trace, "debugged": debug, "workers": workers, "progress": progress}
+        fill(out, original, surveys, code, **options)
+
+
+@contextmanager
+def using_code(
+    folder: Path,
+    as_run: Scenario,
+    policy: str | type | None,
+    programs: Sequence[Sequence[str]],
+    trust_code: bool,
+) -> Iterator[Code]:
     given = _given(policy, programs)
     scenario = _with_code(as_run, given, policy is not None)
-    changed = _code(given) if policy is None else [given.control.policy, *_code(given)]
-    if (own := [code for code in _code(scenario) if code not in changed]) and not trust_code:
+    replaced = (
+        names_of_code(given) if policy is None else [given.control.policy, *names_of_code(given)]
+    )
+    if (own := [one for one in names_of_code(scenario) if one not in replaced]) and not trust_code:
         raise InputError(_ASK.format(folder=folder, code=", ".join(own)))
-    surveys = list(pools.each(partial(survey, original), numbers, workers))
-    if original.info.mark and original.info.mark.version != build():
-        changed.append(f"gridsieve {build()}")
-    if not all(one.has_keys for one in surveys):
-        changed.append("other keys")
     # Even the user's own policy could import a module from the folder's copy.
     with plugins.stored(folder, given) if trust_code else nullcontext(), plugins.fixed(scenario):
         precheck(scenario, str(folder), plug_ins=True)
         beside = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
-        with folders.claim(out / "scenario.toml", scenarios.dumps(scenario), beside):
-            options: dict[str, Any] = {"changed": [*dict.fromkeys(changed)], "workers": workers}
-            options["is_mend"] = policy is not None or bool(programs)
-            engine.replay(
-                original, surveys, scenario, out, progress=progress, traced=trace, **options
-            )
+        yield Code(scenario, [*dict.fromkeys(replaced)], beside)
 
 
-def _code(scenario: Scenario) -> list[str]:
+def fill(
+    out: Path, original: engine.Original, surveys: list[Survey], code: Code, **options: Any
+) -> None:
+    with folders.claim(out / "scenario.toml", scenarios.dumps(code.scenario), code.attachments):
+        engine.replay(original, surveys, code.scenario, out, replaced=code.replaced, **options)
+
+
+def names_of_code(scenario: Scenario) -> list[str]:
     commands = (shlex.join(one.command) for one in scenario.programs)
     return list(dict.fromkeys([*plugins.specs(scenario), *commands]))
 
@@ -87,7 +111,7 @@ def _given(policy: str | type | None, commands: Sequence[Sequence[str]]) -> Scen
     return scenarios.from_dict({"island": [island], "program": programs}, policy=policy)
 
 
-def _only(scenario: Scenario, number: int) -> Scenario:
+def only(scenario: Scenario, number: int) -> Scenario:
     part = scenarios.split(scenario)[number]
     here = set(part.islands[0].nodes)
     programs = [replace(one, nodes=[n for n in one.nodes if n in here]) for one in part.programs]

@@ -15,7 +15,7 @@ from live_rigs import SECRET, Command, hijack, scenario, wait_for
 
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
-from gridsieve.records import store
+from gridsieve.records import store, tape
 from gridsieve.runfolder import manifest, sizes, tapes
 from gridsieve.runner import recording
 
@@ -178,6 +178,27 @@ def test_a_breakpoint_stops_time_and_no_watchdog_ends_it(live, shell):
     assert "at 95" in done.stdout and "Every row is identical" in done.stdout, done.stderr
 
 
+@pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")
+def test_a_program_waits_for_its_debugger(live, shell):
+    words = "--island", "isle-0", "--trust-code", "--debug", "isle-0/0", "--no-report"
+    with shell.start("replay", live, "--out", "new", *words) as replay:
+        hint = next(line for line in replay.stderr if "waits for a debugger" in line)
+        script = "-batch", "-ex", "catch syscall write", "-ex", "continue", "-ex", "detach"
+        gdb = subprocess.run([*hint.split()[-3:], *script], capture_output=True, text=True)
+        if "not permitted" in gdb.stderr:
+            replay.kill()
+            pytest.skip("this machine forbids ptrace")
+        assert "call to syscall write" in gdb.stdout, gdb.stderr
+        assert "Every row is identical" in replay.communicate()[0]
+
+
+def test_a_tape_is_the_same_once_it_is_encoded_anew(live):
+    recorded = tapes.Tape(tapes.path(live, 1), 4)
+    for place in range(-1, 4):
+        items = [item for _, item in recorded.items(place)]
+        assert repr([*tape.decode(map(tape.encode, items), 4)]) == repr(items)
+
+
 def test_a_trace_has_all_that_a_node_got_and_did(live):
     again = api.replay(live, island="isle-0", trust_code=True, trace="isle-0/0")
     trace, own = again.frame("trace"), again.frame("rounds").query("node == 'isle-0/0'")
@@ -214,8 +235,9 @@ def piece(node, data):
         (lambda data: data + piece(9, b"\xc0"), "is damaged: a piece belongs to nobody"),
         (lambda data: data + piece(0, b"\xda\0\0\0\0\xc0"), "is damaged: .* out of place"),
         (lambda data: data + piece(0, bytes(1 << 24)) * 80, "larger than the limit"),
+        (lambda data: data + piece(0, b"\xc8" * (1 << 22)), "larger than the limit"),
     ],
-    ids=["short", "flipped", "padded", "unknown", "stranger", "backward", "oversized"],
+    ids=["short", "flipped", "padded", "unknown", "stranger", "backward", "oversized", "idle"],
 )
 def test_a_damaged_tape_is_refused_even_if_the_manifest_vouches_for_it(copy, change, reason):
     path = tapes.path(copy, 1)
@@ -346,6 +368,21 @@ def test_a_resume_replays_with_what_was_stored_in_lost_rounds(start, write, tmp_
     again = replayed(killed.out)
     ((_, first, until),) = again.lost_rounds
     assert first < 50 < until < 200 and again.first_difference is None
+
+
+def test_and_without_what_a_crash_in_those_rounds_took(start, write, tmp_path):
+    """The store then counts its writes anew, so an older one would pass for its last."""
+    wiped = {"at": 70, "until": 125, "do": "crash", "nodes": ["isle-0/1"], "disk": "empty"}
+    write(scenario(400, wiped))
+    (tmp_path / "sitecustomize.py").write_text(STOPS_LOGGING.replace("40", "100"))
+    killed = start("out", "--resume", env={"PYTHONPATH": str(tmp_path)})
+    file = killed.out / "state/isle-0/1" / store.FILE_NAME
+    wait_for(lambda: file.exists() and store.last_write(file.read_bytes())[0] >= 125)
+    killed.kill()
+    start("out", "--resume").ends(0, 1, 3)
+    again = replayed(killed.out)
+    ((_, first, until),) = again.lost_rounds
+    assert first < 125 < until and again.first_difference is None
 
 
 DIES_AT_ITS_END = """

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gridsieve.engine.replay.original import IslandTable, Original, places
+from gridsieve.engine.replay.survey import Survey
 from gridsieve.records.info import Difference
 from gridsieve.runfolder import series, tables
 from gridsieve.scenario import event_numbers
@@ -30,17 +31,17 @@ _TABLES = [
 
 
 def first_difference(
-    original: Original, number: int, folder: Path, scenario: Scenario, place: int, end: int
+    original: Original, survey: Survey, folder: Path, scenario: Scenario, place: int, end: int
 ) -> Difference | None:
-    """Of the island with this ``number`` in the live run, and this ``place`` in the replay.
+    """Of the island with this ``place`` in the replay.
 
     Rounds that the live run has thinned are not compared, nor the notes of a round that was cut
     short before its row.
     """
-    island = scenario.islands[place]
+    island, number = scenario.islands[place], survey.number
     then = {one: IslandTable(original.folder, one, number, island.name) for one in _TABLES}
     now = {one: IslandTable(folder, one, place, island.name) for one in _TABLES}
-    numbers = event_numbers(scenario)[place], event_numbers(original.scenario)[number]
+    numbers = event_numbers(scenario)[place], survey.kept_events
     events, block = dict(zip(*numbers, strict=True)), series.block_rounds(island)
     for first in range(0, end, block):
         stop = min(first + block, end)

@@ -17,18 +17,21 @@ from gridsieve.engine.replay import trace
 from gridsieve.engine.replay.comparison import first_difference
 from gridsieve.engine.replay.original import Original
 from gridsieve.engine.replay.playback import Playbacks
-from gridsieve.engine.replay.survey import Survey
+from gridsieve.engine.replay.survey import KEPT_ROUNDS, Survey
 from gridsieve.gathering.gather import gather
 from gridsieve.judge import outside
 from gridsieve.judge.tables import records
+from gridsieve.records import tape
 from gridsieve.records.faults import THINNED, Fault
 from gridsieve.records.info import Difference, Replay, RunInfo
-from gridsieve.runfolder import manifest, names, tables
+from gridsieve.records.segment import PLANT
+from gridsieve.runfolder import manifest, names, tables, tapes
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 from gridsieve.system import workers as pools
+from gridsieve.system.version import build
 
 _HIDDEN = ".replaying"
 
@@ -39,18 +42,17 @@ def replay(
     scenario: Scenario,
     out: Path,
     *,
-    changed: list[str],
-    is_mend: bool,
+    replaced: list[str],
     traced: str | None = None,
+    debugged: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
 ) -> None:
     """Fill ``out``, which holds the ``scenario``. That has an island for each of the ``surveys``.
 
-    ``changed`` names the code that is not the live run's. Its failure is in the records.
-    ``is_mend`` says that the user gave some of it, to see whether that fails too.
+    ``replaced`` names the code that the user has given in place of the live run's.
     """
-    hidden, worlds = out / _HIDDEN, Playbacks(original, surveys, traced)
+    hidden, worlds = out / _HIDDEN, Playbacks(original, surveys, traced, debugged)
     with folders.running(out):
         hidden.mkdir()
         try:
@@ -61,9 +63,9 @@ def replay(
                 scenario, hidden, progress=progress, gathers=False, worlds=worlds, **options
             )
             own = gather(hidden, scenario=scenario, **options)
-            info = _as_live(original, scenario, own, is_mend)
+            info = _as_live(original, scenario, own, replaced)
             info.replay = _compare(original, surveys, scenario, hidden, own, workers)
-            info.replay.changed = changed
+            info.replay.changed = [*replaced, *_other_changes(original, surveys)]
             _add_measured(original, surveys, scenario, hidden, info)
             info.save(hidden, sync=False)
             for path in hidden.iterdir():
@@ -76,7 +78,16 @@ def replay(
         manifest.write(out)
 
 
-def _as_live(original: Original, scenario: Scenario, own: RunInfo, is_mend: bool) -> RunInfo:
+def _other_changes(original: Original, surveys: list[Survey]) -> Iterator[str]:
+    if original.info.mark and original.info.mark.version != build():
+        yield f"gridsieve {build()}"
+    if not all(one.has_keys for one in surveys):
+        yield "other keys"
+    if any(one.dropped or one.deferred for one in surveys):
+        yield "a shrunk tape"
+
+
+def _as_live(original: Original, scenario: Scenario, own: RunInfo, replaced: list[str]) -> RunInfo:
     """What the live run's machines did to these islands, with how far the replay got."""
     live, islands = original.info, {island.name for island in scenario.islands}
     assert live.mark is not None and own.mark is not None
@@ -118,7 +129,7 @@ def _as_live(original: Original, scenario: Scenario, own: RunInfo, is_mend: bool
     if live.unlisted_round is not None:  # its events are not what the scenario says, nor are ours
         for failure in live.failures:
             info.fail(live.unlisted_round, failure)
-    elif live.failures and not own.failures and not is_mend:  # the same code failed only live
+    elif live.failures and not own.failures and not replaced:  # the same code failed only live
         info.failures, info.failed_round = live.failures, live.failed_round
     return info
 
@@ -134,7 +145,7 @@ def _compare(
     def compare(place: int) -> Difference | None:
         survey, name = surveys[place], scenario.islands[place].name
         end = own.island_rounds.get(name, own.rounds_run)
-        found = first_difference(original, survey.number, folder, scenario, place, end)
+        found = first_difference(original, survey, folder, scenario, place, end)
         failed_alike = end < survey.end and original.info.failures
         if found is None and end < original.rounds(survey.number) and not failed_alike:
             failed = (one.partition(":")[0] for one in own.failures if one.startswith(f"{name}/"))
@@ -156,9 +167,9 @@ def _add_measured(
     ends = {one.name: info.island_rounds.get(one.name, info.rounds_run) for one in scenario.islands}
     pairs = zip(ends.items(), surveys, strict=True)
     whole = {name for (name, end), survey in pairs if end == original.rounds(survey.number)}
-    then, numbers = event_numbers(original.scenario), dict[int, int]()
+    numbers: dict[int, int] = {}
     for survey, now in zip(surveys, event_numbers(scenario), strict=True):
-        numbers |= zip(then[survey.number], now, strict=True)
+        numbers |= zip(survey.kept_events, now, strict=True)
 
     def read(table: str, *columns: str) -> Iterator[tuple[Any, ...]]:
         """The spans that begin in the replay's rounds. A late signal may come after the last."""
@@ -172,8 +183,27 @@ def _add_measured(
                 yield round, None if until is None or until > end else until, node, *rest
         raise_or_collect(original.folder, damage)
 
-    hits = [tables.Hit(numbers[at], node, *span) for *span, node, at in read("events", "event")]
+    happened = (row for row in read("events", "event") if row[-1] in numbers)
+    hits = [tables.Hit(numbers[at], node, *span) for *span, node, at in happened]
     faults = [Fault(*row) for row in read("faults", "peer", "kind", "detail")]
     told = records(folder / "lies.parquet", ["event", "node", "to", "round"], [])
     lies = {(event, liar, to): {"sent": round} for event, liar, to, round in told}
     tables.write_measured(folder, scenario, lies, hits, [f for f in faults if f.kind != THINNED])
+
+
+def keep_tape(original: Original, survey: Survey, out: Path) -> None:
+    """Give the replay of one island the tape that it followed, so that it can be replayed too."""
+    recorded, file = original.tape(survey.number), tapes.TapeWriter(tapes.path(out, 0))
+    head, numbers = recorded.head, {then: now for now, then in enumerate(survey.kept_events)}
+    for place in (PLANT, *range(original.scenario.islands[survey.number].size)):
+        for start, item in survey.items(recorded, place):
+            if getattr(item, "round", 0) >= survey.end + KEPT_ROUNDS:
+                break
+            if isinstance(item, tape.Order):
+                item = replace(item, number=numbers.get(item.number, item.number))
+            file.add(place, head.starts.index(start), tape.encode(item))
+    events = {
+        numbers.get(at, at): one for at, one in head.events.items() if at not in survey.dropped
+    }
+    file.close(replace(head, events=events))
+    manifest.write(out)

@@ -37,7 +37,7 @@ class Original:
             raise self.refusal("its plant was a rig, and no tape has what a device did")
         if info.engine != "live":
             raise self.refusal("a virtual run has no tape. To repeat it, run its scenario.toml")
-        if info.replay is not None:
+        if info.replay is not None and not tapes.path(folder, 0).exists():
             raise self.refusal("it is a replay itself, and has no tape. Name the live run")
         release = info.mark.version.partition("+")[0] if info.mark else ""
         if release != __version__:

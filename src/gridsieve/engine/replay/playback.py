@@ -8,18 +8,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridsieve.engine.node import outfit
-from gridsieve.engine.replay.original import Attendance, Original
+from gridsieve.engine.replay.original import Original
 from gridsieve.engine.replay.players import NodePlayer, PlantPlayer, Player
+from gridsieve.engine.replay.stage import Stage
 from gridsieve.engine.replay.survey import KEPT_ROUNDS, Survey
 from gridsieve.engine.replay.trace import Trace
-from gridsieve.engine.virtual.island import Job, Watcher, secret_of
-from gridsieve.engine.virtual.network import LinkEnds
-from gridsieve.engine.virtual.world import BaseWorld, Station
+from gridsieve.engine.virtual.island import Job, Watcher
+from gridsieve.engine.virtual.world import BaseWorld
 from gridsieve.records.segment import Rows
-from gridsieve.scenario import event_numbers
-
-_PATIENCE_S = 30 * 86_400.0  # for a program's answer, which a debugger may hold up
 
 
 @dataclass
@@ -29,6 +25,7 @@ class Playbacks:
     original: Original
     surveys: list[Survey]
     traced: str | None  # a node
+    debugged: str | None  # likewise
 
     def __call__(
         self,
@@ -40,12 +37,13 @@ class Playbacks:
     ) -> BaseWorld:
         world = Playback(self.original, self.surveys[number], job, number, note, watcher, position)
         for node in world.nodes:
+            node.is_debugged = node.station.kit.name == self.debugged
             if node.station.kit.name == self.traced:
                 node.trace = Trace(job.out, node.station.kit)
         return world
 
 
-class Playback(BaseWorld):
+class Playback(Stage):
     def __init__(
         self,
         original: Original,
@@ -56,39 +54,16 @@ class Playback(BaseWorld):
         watcher: Watcher,
         position: Any,
     ) -> None:
-        self.survey, self.tape = survey, original.tape(survey.number)
-        self.attendance = Attendance(original, survey.number)
-        head, as_run = self.tape.head, job.parts[number]
-        self.part = replace(
-            as_run,
-            rounds=head.rounds,
-            open_ended=head.open_ended,
-            events=list(head.events.values()),
-            programs=[replace(one, timeout_s=_PATIENCE_S) for one in as_run.programs],
-        )
-        self.secret = head.key_seed or secret_of(as_run)
-        then = event_numbers(original.scenario)[survey.number]
-        self._numbers = dict(zip(then, job.event_numbers[number], strict=True))
-        kits = [
-            kit._replace(
-                event_numbers=[*map(self.renumbered, kit.event_numbers)],
-                repeats=[one._replace(number=self.renumbered(one.number)) for one in kit.repeats],
-            )
-            for kit in outfit.kits(self.part, self.secret, list(head.events))
-        ]
-        stations = [Station(kit, LinkEnds(), watcher.isolated) for kit in kits]
-        super().__init__(self.part, stations, survey.end, position)
+        super().__init__(original, survey, job, number, watcher, position)
         self.plant = PlantPlayer(self)
-        self.nodes = [NodePlayer(self, station, note) for station in stations]
+        self.nodes = [NodePlayer(self, self.plant, station, note) for station in self.stations]
+        self.plant.nodes = self.nodes
+        kits = [station.kit for station in self.stations]
         for node, kit in zip(self.nodes, kits, strict=True):
             node.links = [
                 (self.nodes[at], kits[at].neighbors.index(kit.place)) for at in kit.neighbors
             ]
         self._players: list[Player] = [self.plant, *self.nodes]
-
-    def renumbered(self, event: int) -> int:
-        """The index in the replay's scenario, which may lack other islands' events."""
-        return self._numbers.get(event, event)
 
     def start(self) -> None:
         """The tape says when each one does."""

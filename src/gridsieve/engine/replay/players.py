@@ -9,7 +9,6 @@ from __future__ import annotations
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -19,8 +18,10 @@ from gridsieve.control.wire.frame import Frame
 from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ReplayWriter
+from gridsieve.engine.replay.stage import Stage
 from gridsieve.engine.replay.trace import Trace
 from gridsieve.engine.virtual.world import Station
+from gridsieve.firmware import program
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
 from gridsieve.records import opcodes, rounding, store, tape
@@ -30,19 +31,16 @@ from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
 from gridsieve.system.rounds import NEVER
 
-if TYPE_CHECKING:
-    from gridsieve.engine.replay.playback import Playback
-
 _PIECE_ROWS = 64
 Date = tuple[int, int]  # of a write: its round, and the store's count
 
 
 class Player(ABC):
-    def __init__(self, island: Playback, place: int) -> None:
+    def __init__(self, island: Stage, place: int) -> None:
         self.place = place
         self.rows: list[Rows] = []  # that have yet to be logged
         self._island = island
-        self._items = island.tape.items(place)
+        self._items = island.survey.items(island.tape, place)
         self._following = next(self._items, None)
         self._advance()
 
@@ -90,8 +88,9 @@ class Player(ABC):
 class PlantPlayer(Player):
     plant: Plant  # from its first item on
 
-    def __init__(self, island: Playback) -> None:
+    def __init__(self, island: Stage) -> None:
         super().__init__(island, PLANT)
+        self.nodes: list[NodePlayer] = []
         self.samples: dict[int, list[Sample]] = {}  # by round and node
         self.has_begun = False
         self._model: CustomModel | None = None
@@ -107,7 +106,7 @@ class PlantPlayer(Player):
         return [*self._commands(item)] if isinstance(item, tape.PlantRound) else []
 
     def _commands(self, item: tape.PlantRound) -> Iterator[tuple[NodePlayer, int]]:
-        for node, age in zip(self._island.nodes, item.ages, strict=True):
+        for node, age in zip(self.nodes, item.ages, strict=True):
             if age != opcodes.NO_COMMAND:
                 yield node, item.round - age - 1
 
@@ -142,7 +141,7 @@ class PlantPlayer(Player):
             if not math.isnan(setpoint := node.setpoints.get(commanded, math.nan)):
                 plant.setpoints[node.place] = setpoint
         plant.step(round)
-        self.samples[round] = [plant.sample(node.place) for node in self._island.nodes]
+        self.samples[round] = [plant.sample(node.place) for node in self.nodes]
         row = plant_row(round, plant)
         if self._late_ms(start, round) is not None:
             _extend(self.rows, Rows(0, PLANT, round, row), len(row))
@@ -175,20 +174,29 @@ class NodePlayer(Player):
     _node: Node  # these two from its first item on
     _writer: ReplayWriter
 
-    def __init__(self, island: Playback, station: Station, note: Callable[[bytes], object]) -> None:
+    def __init__(
+        self, island: Stage, plant: PlantPlayer, station: Station, note: Callable[[bytes], object]
+    ) -> None:
         super().__init__(island, station.kit.place)
-        self.station = station
+        self.station, self._plant = station, plant
         self.links: list[tuple[NodePlayer, int]] = []  # by slot: the neighbor, and its slot
         self.sent: dict[int, list[list[bytes]]] = {}  # by round, slot and place
         self.setpoints: dict[int, float] = {}  # by round
         self.unfated: list[tuple[int, bytes]] = []  # from changed code, beyond the tape's names
         self.trace: Trace | None = None
+        self.is_debugged = False
         self._note, self._notes = note, Notes(self._write_note)
         self._frame, self._is_dead = Frame(), False
         self._sample: Sample | None = None
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
         self._lost_from = NEVER  # the round from which its last host may have run unlogged
+        self._booted = 0  # the round for which it last started
+        self._lossy_restarts = [
+            event.until or NEVER
+            for event in island.events
+            if event.do == "crash" and event.disk != "keep" and station.kit.name in event.nodes
+        ]
 
     def forget(self, round: int) -> None:
         self.sent.pop(round, None)
@@ -200,7 +208,7 @@ class NodePlayer(Player):
         links = self.links
         reads: list[tuple[Player, int]]
         reads = [(links[slot][0], sent) for slot, sent, _ in item.heard if slot >= 0]
-        return reads if item.sample is None else [(self._island.plant, item.sample), *reads]
+        return reads if item.sample is None else [(self._plant, item.sample), *reads]
 
     def _play(self, start: Start, item: tape.Item) -> None:
         self._island.enter(self.due, self.place, isinstance(item, tape.Boot))
@@ -225,7 +233,7 @@ class NodePlayer(Player):
 
     def _run(self, start: Start, met: tape.Round) -> None:
         round, node = met.round, self._node
-        if samples := self._island.plant.samples.get(-1 if met.sample is None else met.sample):
+        if samples := self._plant.samples.get(-1 if met.sample is None else met.sample):
             self._sample = samples[self.place]
             if self.trace:
                 self.trace.sample(self._sample)
@@ -297,8 +305,9 @@ class NodePlayer(Player):
             station.end_node()
             self._leave_disk(boot)
         if start.first_round and not boot.after_crash:
-            self._put_back(start.stored.get(self.place, []))
+            self._put_back(start)
         self._lost_from = NEVER if start.ended else start.logged
+        self._booted = max(boot.round, start.first_round)
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
         kit = station.kit._replace(
@@ -315,8 +324,16 @@ class NodePlayer(Player):
             station.log,
             self._notes,
             station.announce,
-            pipes=self.trace.pipes() if self.trace else None,
+            pipes=self._pipes(),
         )
+
+    def _pipes(self) -> program.Pipes | None:
+        """For a new life of its program, if it has one."""
+        if (own := program.of_node(self.station.kit.scenario, self.station.kit.name)) is None:
+            return None
+        pipes = self.trace.pipes(own) if self.trace else program.Pipes(own)
+        pipes.is_debugged = self.is_debugged
+        return pipes
 
     def _note_write(self, round: int, count: int) -> None:
         """Before it is made: keep the store as it is, since a later start may find it so."""
@@ -331,13 +348,19 @@ class NodePlayer(Player):
         elif found.synced:
             self._writer.sync()
 
-    def _put_back(self, stored: list[store.StoredPage]) -> None:
-        """As a new epoch finds the store, with what the live run wrote in rounds that are lost.
+    def _put_back(self, start: Start) -> None:
+        """As a new epoch finds the store, with what the live run did to it in rounds that are lost.
 
-        No code can make that again. It displaces no notice that changed code has written.
+        No code can make that again. It displaces no notice that changed code has written, unless
+        a crash in those rounds may have taken that.
         """
-        pages = pages_of(self.station.drive.file.read())
-        for record in (one for one in stored if one.round >= self._lost_from):
+        drive, since = self.station.drive, self._lost_from
+        pages = pages_of(drive.file.read())
+        if since < start.first_round and any(
+            self._booted < until <= start.first_round for until in self._lossy_restarts
+        ):
+            pages, since = {}, -1
+        for record in (one for one in start.stored.get(self.place, []) if one.round >= since):
             if record.page < store.SLOTS or record.page not in pages:
                 pages[record.page] = record._replace(sequence=store.count(record.sequence)).encode()
-        self.station.drive.file.replace(image_of(pages))
+        drive.file.replace(image_of(pages))

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from gridsieve import plugins
@@ -11,10 +11,13 @@ from gridsieve.engine.replay.original import Original
 from gridsieve.records import tape
 from gridsieve.records.segment import PLANT
 from gridsieve.runfolder import tapes
+from gridsieve.scenario import event_numbers
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event
 
 KEPT_ROUNDS = 32  # all that a node or the plant gives is kept for so long
+
+Turn = tuple[int, int]  # a round, and a controller's index
 
 
 @dataclass
@@ -22,23 +25,54 @@ class Survey:
     number: int  # the island's, in the live run
     end: int  # the first round that is not to be replayed
     has_keys: bool
+    events: list[int]  # its indexes in the live run's scenario
     lost: list[tuple[int, int]]  # the spans of rounds in which some part of it has no tape
     # By controller's index, or PLANT: the rounds whose datagrams or samples are read much later.
     awaited: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     plant_boots: list[tape.PlantBoot] = field(default_factory=list)
+    # Each round and controller that was handed a datagram sooner than the virtual engine would.
+    # They are listed only for a search.
+    early: list[Turn] | None = None
+    # What such a search has taken out:
+    dropped: frozenset[int] = frozenset()  # events
+    deferred: frozenset[Turn] = frozenset()  # of the early ones: those datagrams come a round later
+
+    @property
+    def kept_events(self) -> list[int]:
+        return [number for number in self.events if number not in self.dropped]
+
+    def items(self, recorded: tapes.Tape, place: int) -> Iterator[tuple[tapes.Start, tape.Item]]:
+        """Of a controller or the plant, as they are to be played."""
+        waiting: list[tape.Name] = []
+        for start, item in recorded.items(place):
+            if isinstance(item, tape.Boot):
+                waiting = []
+            elif isinstance(item, tape.Round):
+                item.heard, waiting = waiting + item.heard, []
+                if (item.round, place) in self.deferred:
+                    waiting = [name for name in item.heard if _is_early(name, item)]
+                    item.heard = [name for name in item.heard if not _is_early(name, item)]
+            if not (isinstance(item, tape.Order) and item.number in self.dropped):
+                yield start, item
 
 
-def survey(original: Original, number: int) -> Survey:
+def _is_early(name: tape.Name, met: tape.Round) -> bool:
+    return name.slot >= 0 and name.round >= met.round
+
+
+def survey(original: Original, number: int, *, lists_early: bool = False) -> Survey:
     """Raises ``InputError`` if the tape is damaged or too large."""
     island = original.scenario.islands[number]
     try:
         recorded = original.tape(number)
-        recorded.require_room()
         head, rounds = recorded.head, original.rounds(number)
+        recorded.require_room(rounds)
         end = max(0, min(rounds, head.until))
         lost = [(one.logged, min(one.cut, end)) for one in head.starts if not one.ended]
         lost = [(first, until) for first, until in (*lost, (end, rounds)) if first < until]
-        found = Survey(number, end, bool(head.key_seed), lost)
+        numbers = event_numbers(original.scenario)[number]
+        found = Survey(number, end, bool(head.key_seed), numbers, lost)
+        found.early = [] if lists_early else None
         events = [*head.events.values(), *_of_plant(found, recorded)]
         for place, neighbors in enumerate(island.neighbors()):
             events += _of_node(found, recorded, place, neighbors)
@@ -74,6 +108,8 @@ def _of_node(found: Survey, recorded: tapes.Tape, place: int, neighbors: list[in
             case tape.Round() if has_booted and last < item.round < recorded.head.rounds:
                 last = item.round
                 _note_reads(found, item, neighbors)
+                if found.early is not None and any(_is_early(one, item) for one in item.heard):
+                    found.early.append((item.round, place))
             case tape.Boot():
                 has_booted = True
             case tape.Order() if has_booted:

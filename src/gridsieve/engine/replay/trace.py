@@ -66,10 +66,8 @@ class Trace:
             peer = self._kit.scenario.islands[0].nodes[fields[2]]
             self.add("mark", peer=peer, text=": ".join(filter(None, fields[4:6])))
 
-    def pipes(self) -> program.Pipes | None:
-        """For a new life of its program, if it has one."""
-        own = program.of_node(self._kit.scenario, self._kit.name)
-        return None if own is None else _TracedPipes(own, self, self._stderr)
+    def pipes(self, own: Program) -> program.Pipes:
+        return _TracedPipes(own, self, self._stderr)
 
     def take_stderr(self) -> None:
         new = os.pread(self._stderr, os.fstat(self._stderr).st_size - self._read, self._read)

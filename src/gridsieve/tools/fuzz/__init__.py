@@ -2,5 +2,6 @@
 
 from gridsieve.tools.fuzz.campaign import FailedCase, FuzzOutcome, describe, run
 from gridsieve.tools.fuzz.cases import generate
+from gridsieve.tools.fuzz.live import Shrunk, shrink_run
 
-__all__ = ["FailedCase", "FuzzOutcome", "describe", "generate", "run"]
+__all__ = ["FailedCase", "FuzzOutcome", "Shrunk", "describe", "generate", "run", "shrink_run"]

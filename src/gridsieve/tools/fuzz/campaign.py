@@ -13,7 +13,7 @@ from msgspec import Struct, field, structs
 from gridsieve import scenario as scenarios
 from gridsieve.judge.verdict import PROMISES
 from gridsieve.runner.precheck import load_plug_ins, precheck
-from gridsieve.scenario.model import Control, Scenario
+from gridsieve.scenario.model import Control, Program, Scenario
 from gridsieve.system import folders
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
@@ -36,6 +36,7 @@ class _Draw(Struct, frozen=True):
     splits: bool
     protection: bool
     reserves: bool
+    program: Program | None  # which every converter runs
 
 
 class FailedCase(Struct, kw_only=True):
@@ -81,16 +82,21 @@ def run(
     splits: bool = False,
     protection: bool = False,
     reserves: bool = False,
+    program: Program | None = None,
 ) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
     Shrinking takes minutes, so it is done only for `out`, or for a single scenario.
     """
     if policy is not None or isinstance(sources[0], int):
-        probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
+        tables = {"island": [{"name": "any", "controllers": 1}]}
+        if program is not None:
+            policy = policy or ("average" if program.screens else None)
+            tables["program"] = [structs.asdict(program) | {"nodes": ["any/0"]}]
+        probe = scenarios.from_dict(tables, policy=policy)
         load_plug_ins(probe)
-        policy = probe.control.policy
-    draw = _Draw(policy, wide, hardware, channels, splits, protection, reserves)
+        policy, program = probe.control.policy, next(iter(probe.programs), None)
+    draw = _Draw(policy, wide, hardware, channels, splits, protection, reserves, program)
     command = _command(sources, draw) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
         outcome, failed = _try_all(sources, draw, workers, progress)
@@ -144,6 +150,10 @@ def _scenario(draw: _Draw, source: Source) -> Scenario:
     if isinstance(source, int):
         policy = draw.policy or Control().policy
         drawn = (generate_wide if draw.wide else generate)(source, policy, draw.channels)
+        if draw.program is not None:
+            (island,) = drawn.islands
+            nodes = island.nodes[: len(island.converters)]
+            drawn = structs.replace(drawn, programs=[structs.replace(draw.program, nodes=nodes)])
         drawn = add_splits(drawn) if draw.splits else drawn
         drawn = add_hardware(drawn) if draw.hardware else drawn
         drawn = add_reserves(drawn) if draw.reserves else drawn
@@ -179,6 +189,9 @@ def _command(sources: Sequence[Source], draw: _Draw) -> str:
     if isinstance(sources[0], int):
         words = ["--start", str(sources[0]), "--seeds", str(len(sources))]
         words += [f"--{name}" for name, value in structs.asdict(draw).items() if value is True]
+        if program := draw.program:
+            words += ["--program", shlex.join(program.command)]
+            words += [f"--{name}" for name in ("screens", "contacts") if getattr(program, name)]
         policy = None if policy == Control().policy else policy
     else:
         words = list(map(str, sources))

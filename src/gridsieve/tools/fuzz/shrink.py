@@ -6,6 +6,7 @@ still fails is taken, and the pass goes on from there.
 
 from collections.abc import Callable, Iterator
 from itertools import islice
+from typing import TypeVar
 
 from msgspec import structs
 
@@ -13,13 +14,23 @@ from gridsieve import api
 from gridsieve.errors import InputError
 from gridsieve.scenario import islands
 from gridsieve.scenario.events import fitting
-from gridsieve.scenario.model import Converters, Event, Island, Network, Scenario, SensorSheet
+from gridsieve.scenario.model import (
+    Converters,
+    Event,
+    Island,
+    Network,
+    Program,
+    Scenario,
+    SensorSheet,
+    Series,
+)
 from gridsieve.tools.fuzz import bounds
 from gridsieve.tools.fuzz.trial import Failure, Trial
 
 RUNS = 120
 TAIL = 20  # rounds kept after the failure
 
+Named = TypeVar("Named", Series, Program)
 Judge = Callable[[Scenario], Trial]
 
 
@@ -144,12 +155,18 @@ def _fewer_buses(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
                 for event in scenario.events
             ]
             kept = [event for event in events if event.named]
-            series = [
-                structs.replace(each, nodes=nodes)
-                for each in scenario.series
-                if (nodes := [node for node in each.nodes if node not in gone])
-            ]
-            yield structs.replace(scenario, islands=[smaller], events=kept, series=series)
+            yield structs.replace(
+                scenario,
+                islands=[smaller],
+                events=kept,
+                series=_left(scenario.series, gone),
+                programs=_left(scenario.programs, gone),
+            )
+
+
+def _left(tables: list[Named], gone: set[str]) -> list[Named]:
+    kept = (structs.replace(one, nodes=[n for n in one.nodes if n not in gone]) for one in tables)
+    return [one for one in kept if one.nodes]
 
 
 def _without(island: Island, names: list[str]) -> Island:

@@ -1,0 +1,18 @@
+# FMI 3 units as plants
+
+**The problem.** Only units of FMI 2 could be plants. Our rules name each value by itself, as `voltage_v[1]`, with its own unit, bounds and start value. FMI 3 has real arrays, which are read and written only whole, and it has aliases, more types of number, and a step that can ask to end the run.
+
+| option | why not, or why |
+|---|---|
+| A second plant class for FMI 3 | The checks of names, units, bounds and start values are most of the code, and would be there twice. Not built. |
+| Accept only FMI 3 units whose variables are scalars | Arrays are a main reason to export FMI 3. Not built. |
+| FMPy's `simulate_fmu`, which knows both | It owns the loop, whereas a plant is stepped by the run and must give snapshots. Not built. |
+| **Read each array and alias as the scalars that it holds** | Chosen. `fmu_values.py` maps a name to a type, a reference and an element, and all rules above it serve both versions. |
+
+To write one element, the others are read first and written back. That costs a call only for an array that the run sets in part.
+
+The versions still differ in four calls: `setupExperiment`, the spelling of the calls for a state, freeing, and the flags of a step. A unit that asks to end the simulation is terminated, and the run has status 3. To go on would judge rounds that the model has disowned.
+
+**Left out.** Clocks, event mode and early return. A round is one communication step, and the controllers act only between rounds. A structural parameter cannot be set either, since it would change the arrays whose names have been checked.
+
+**What was tried.** Only units that PythonFMU3 builds, in `tests/plant/test_plant_fmi3.py`. No export of a modelling tool was at hand, and the time of a step was not compared with FMI 2's.
