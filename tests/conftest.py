@@ -8,11 +8,13 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import machine_share
+import processes
 import pytest
 import scipy.linalg  # noqa: F401 (its BLAS is loaded here, to be limited below)
 from hypothesis import settings
 from threadpoolctl import threadpool_limits
 
+from gridsieve.plugins import hosts
 from gridsieve.runner import deputy
 from gridsieve.system import workers
 
@@ -22,6 +24,7 @@ settings.load_profile("gridsieve")
 # Each worker would spin a thread on every core for tiny matrices. Commands keep their default.
 threadpool_limits(1, "blas")
 
+SHARED = next(processes.marks)  # of what a fixture for several tests starts
 SMALL = """
 name = "small"
 rounds = 420
@@ -82,6 +85,26 @@ def module_shell(tmp_path_factory) -> Shell:
 def calls_stay_in_this_process():
     """Else a thread that one test has left would hide the patches of the next from gridsieve."""
     deputy.forks_itself = True
+
+
+@pytest.fixture(autouse=True, scope="session")
+def shared_fixtures_leave_no_process():
+    yield
+    processes.assert_none_left(SHARED)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(fixturedef):
+    with nullcontext() if fixturedef.scope == "function" else processes.marking(SHARED):
+        return (yield)
+
+
+@pytest.fixture(autouse=True)
+def a_test_leaves_no_process():
+    with processes.marking(next(processes.marks)) as mark:
+        yield
+    hosts._dismiss()  # a trial keeps one for the next, until its campaign ends
+    processes.assert_none_left(mark)
 
 
 def pytest_configure():
