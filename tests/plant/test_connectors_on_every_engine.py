@@ -124,6 +124,8 @@ def write(shell, kind):
         tables["control"] = {"policy": "mine.py:Detector"}
     elif kind == "attack":
         tables["event"][1]["attack"] = "mine.py:Lie"
+        # No mark is due for that one, so a second lie puts `caught` to the test.
+        tables["event"].append(EVENTS[1] | {"at": 360, "until": 370})
     elif "program" in kind:
         command, screens = [sys.executable, "-c", PROGRAM], kind != "program"
         tables["program"] = [{"nodes": NODES, "command": command, "screens": screens}]
