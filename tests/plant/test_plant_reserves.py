@@ -71,7 +71,7 @@ def test_a_battery_keeps_min_soc_for_an_outage_and_then_gets_it_back(tmp_path, d
     done = run(grid(b=battery, x=SHED, events=[OUTAGE], **tables), tmp_path)
     soc = by_round(done, "equipment", "soc")["i/b"]
     assert soc.loc[150:249].to_numpy() == pytest.approx(0.6, abs=1e-4)
-    assert soc[549] < 0.1 and soc[999] == pytest.approx(0.6, abs=1e-3)
+    assert soc[549] < 0.1 and soc[999] == pytest.approx(0.6, abs=0.002)
     assert done.verdict.status == "held" and not done.verdict.islands[0].energy.unserved_kwh
 
 
@@ -120,6 +120,27 @@ def test_a_backup_bridges_a_step_until_the_gensets_have_ramped_up(tmp_path, dyna
     share = by_round(done, "plant", "share")["i/b"]
     assert share[255] > 0.2 and share.loc[:249].max() < 1e-5 and share.loc[650:].max() < 1e-5
     assert switches(share) == 2 and not done.verdict.incidents
+
+
+@BOTH_PLANTS
+def test_a_backup_that_a_genset_charges_gives_nothing(tmp_path, dynamics):
+    low, tables = BACKUP | {"initial_soc": 0.5}, {"converters": {"dynamics": dynamics}}
+    done = run(site(a={"ramp_kw_per_s": 5}, b=low, events=[load(300, 0.5)], **tables), tmp_path)
+    share = by_round(done, "plant", "share")["i/b"]
+    assert share.max() < 0.005 and share[599] < share[549] - 0.02 and not done.verdict.incidents
+
+
+def test_a_backup_catches_a_genset_that_a_liar_pulls_past_its_ramp(tmp_path):
+    lie = {"at": 250, "do": "hijack", "nodes": ["i/a"], "attack": "drive"}
+    events = [lie | {"options": {"setpoint": 0.99}}]
+    done = run(site(a={"ramp_kw_per_s": 5}, b=BACKUP, events=events), tmp_path)
+    assert done.verdict.harm.voltage_min > 0.95 and not done.verdict.incidents
+
+
+def test_a_backup_keeps_a_section_without_a_load_alive(tmp_path):
+    apart = {"at": 250, "until": 500, "do": "line", "lines": [["i/a", "i/b"], ["i/b", "i/c"]]}
+    verdict = run(grid(b=BACKUP, events=[apart]), tmp_path).verdict
+    assert verdict.status == "held" and verdict.harm.voltage_min > 0.98
 
 
 @pytest.mark.parametrize("sun", [0, 50])

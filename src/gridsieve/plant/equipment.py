@@ -125,7 +125,7 @@ class Equipment:
         self._rating = vec[float](island.base_kw[: len(island.converters)])
         # The share of the sun's surplus that each converter would take, if its limits let it.
         self._wanted = vec[float]([0.0 if bus.mppt else 1.0 for bus in island.converters])
-        self._last = LastRound(island)
+        self._last = LastRound(island, ms)
         self._reserves: Reserves | None = None
         if any(island.holds_back):
             self._reserves = Reserves(scenario, island, schedule, self._batteries, self._last)
@@ -153,12 +153,31 @@ class Equipment:
         self._limit_sources(1.0)
         for ramp in self._ramps:
             self._last.reach[ramp.at] = ramp.ceiling
-        if self._has_dips:
-            for section in self._sections:
-                self._ride_out_dips(section)
-        if self._reserves is not None:
-            for section in self._sections:
+        for section in self._sections:
+            if self._reserves is not None:
                 self._reserves.hold_back(section)
+            if self._has_dips:
+                self._ride_out_dips(section)
+            if self._reserves is not None:
+                self._reserves.bridge(section)
+        self._settle_limits()
+
+    def rescue(self, state: State) -> bool:
+        """Whether reserves have come to the aid of a section that has collapsed in this round."""
+        if self._reserves is None or min(state.voltage) >= BROWNOUT:
+            return False
+        for ramp in self._ramps:
+            self._schedule.max_share[ramp.at] = ramp.otherwise
+        has_helped = False
+        for section in self._sections:
+            if any(state.voltage[at] < BROWNOUT for at in section.converters):
+                has_helped |= self._reserves.rescue(section)
+        self._settle_limits()
+        return has_helped
+
+    def _settle_limits(self) -> None:
+        """Add the ramps, and record the result."""
+        schedule, row, slots = self._schedule, self.row, self._slots
         for ramp in self._ramps:
             ramp.otherwise = schedule.max_share[ramp.at]
             schedule.max_share[ramp.at] = min(ramp.otherwise, ramp.ceiling)
@@ -222,18 +241,18 @@ class Equipment:
         """After a load drops, capacitors carry some of the rest for a moment. A genset is unloaded
         only as far as the load has fallen, or it could not take that part up again."""
         last, most = self._last, self._schedule.max_share
-        fallen = [one for one in self._ramps if one.before > one.ceiling and section.has(one.at)]
-        lost_kw = steps_kw = 0.0
-        for ramp in fallen:
-            lost_kw += self._rating[ramp.at] * max(
-                min(ramp.before, most[ramp.at]) - ramp.ceiling, 0
-            )
-            steps_kw += self._rating[ramp.at] * ramp.step
-        if lost_kw > 0.0:
-            short_kw = section.deficit_kw(self._schedule, last, highest=1.0) + steps_kw
-            part = min(max(short_kw / lost_kw, 0.0), 1.0)
-            for ramp in fallen:
-                ramp.ceiling += part * max(min(ramp.before, most[ramp.at]) - ramp.ceiling, 0.0)
+        fallen = [
+            (ramp, fall)
+            for ramp in self._ramps
+            if section.has(ramp.at) and (fall := min(ramp.before, most[ramp.at]) - ramp.ceiling) > 0
+        ]
+        if fallen:
+            short_kw, fall_kw = section.deficit_kw(self._schedule, last, highest=1.0), 0.0
+            for ramp, fall in fallen:
+                short_kw += self._rating[ramp.at] * ramp.step / 2.0
+                fall_kw += self._rating[ramp.at] * fall
+            for ramp, fall in fallen:
+                ramp.ceiling += fall * min(max(short_kw / fall_kw, 0.0), 1.0)
                 last.reach[ramp.at] = ramp.ceiling
 
     def _can_carry(self, closing: Relay) -> bool:

@@ -35,6 +35,7 @@ _RESERVE: Final = 3  # the charge under `min_soc`
 _LOADING: Final = 0.9  # of what sources may give. The rest is for line losses and for control.
 _FULL: Final = 0.97  # of the same. Just above this, controllers shed load and the voltage falls.
 _CHARGING_PART: Final = 0.5  # of the spare capacity, and of a battery's own rating
+_CHARGING_PER_ROUND: Final = 0.005  # by which that share may grow
 _RELIEF_PER_ROUND: Final = 0.5  # of the others' way to being full
 _NEAR_VOLTAGE: Final = 0.0025  # inside the band: half as far as the controllers keep a bus
 _RETURN_PER_ROUND: Final = 0.05  # of the share that would take its bus there along its droop line
@@ -80,7 +81,7 @@ class _Holder:
 
 @final
 class Reserves:
-    """Call `release` before the other equipment sets its limits, and `hold_back` after that."""
+    """Call `release` before the other equipment sets its limits, then `hold_back` and `bridge`."""
 
     def __init__(
         self,
@@ -128,22 +129,20 @@ class Reserves:
             self._apportion(section, holders, -1.0, generation / _LOADING - load)
         self._yield_to_swells(holders)
         self._yield_to_strain(section, holders)
-        if (deficit := section.deficit_kw(self._schedule, self._last)) > 0.0:
-            self._bridge(holders, deficit + (1.0 - _LOADING) * load)
 
     def _call_in_turn(self, section: Section, holders: list[_Holder], needed: float) -> None:
         """Open each rank's ceilings as far as the ranks before it fall short."""
         ceilings, short = self._schedule.max_share, needed
         for at in section.steered:
             short -= self._rating[at] * min(ceilings[at], self._most)
-        if short <= 0.0:
+        if short < 0.0:
             self._charge(holders, -short)
         for rank in range(i64(_STANDBY_LINK), i64(_RESERVE + 1)):
             room = 0.0
             for one in holders:
                 room += one.rating * self._room(one, rank)
-            if short > 0.0 and room > 0.0:
-                part, called = short / max(needed, short), short
+            if short >= 0.0 and room > 0.0:  # a section without a load needs a source too
+                part, called = short / needed if short < needed else 1.0, short
                 if rank == _STANDBY_LINK and room > short:
                     called += self._charge(holders, part * (room - short))
                 # The more of the load they carry, the freer they must be to hold the voltage.
@@ -164,7 +163,8 @@ class Reserves:
         given = min(wanted, _CHARGING_PART * spare)
         for one in holders:
             if (own := one.wanted_share(self._most)) > 0.0:
-                ceilings[one.at] = min(ceilings[one.at], -own * given / wanted)
+                most = max(-self._last.share[one.at], 0.0) + _CHARGING_PER_ROUND
+                ceilings[one.at] = min(ceilings[one.at], -min(own * given / wanted, most))
         return given
 
     def _apportion(
@@ -244,7 +244,6 @@ class Reserves:
         """What each that holds back can hand to the others in this round, or must take over.
 
         Their median counts, so that one which does not follow neither calls a reserve nor bars it.
-        Half of a ramp's step is left for that converter to hold the voltage with.
         """
         last, ceilings, full = self._last, self._schedule.max_share, _FULL * self._most
         held = [one for one in holders if ceilings[one.at] < min(one.ceiling, full)]
@@ -253,8 +252,8 @@ class Reserves:
             return inf
         reach = 0.0
         for at in section.steered:
-            share, most = last.share[at], _FULL * min(ceilings[at], self._most)
-            reach += self._rating[at] * max(min(most - share, (last.reach[at] - share) / 2.0), 0.0)
+            most = min(ceilings[at], _FULL * ceilings[at], full, last.sure(at))
+            reach += self._rating[at] * max(most - last.share[at], 0.0)
         free = [at for at in section.steered if ceilings[at] > full and not last.at_ceiling[at]]
         rating, counted = fsum([self._rating[at] for at in free]), 0.0
         for share, at in sorted([(last.share[at], at) for at in free]):
@@ -264,8 +263,20 @@ class Reserves:
                 break
         return reach / fsum([one.rating for one in held])
 
-    def _bridge(self, holders: list[_Holder], wanted: float) -> None:
-        """Let ceilings give way by so much, rank by rank."""
+    def bridge(self, section: Section) -> None:
+        """Let ceilings give way, rank by rank, to a load that the others cannot ramp to."""
+        if (deficit := section.deficit_kw(self._schedule, self._last)) > 0.0:
+            self._give_way(section, deficit + min(deficit, self._margin_kw(section)))
+
+    def rescue(self, section: Section) -> bool:
+        """The same after a collapse in this round. False if no ceiling has given way."""
+        return self._give_way(section, self._margin_kw(section))
+
+    def _margin_kw(self, section: Section) -> float:
+        return (1.0 - _LOADING) * section.nominal_kw(self._schedule, self._last)[0]
+
+    def _give_way(self, section: Section, wanted: float) -> bool:
+        holders, gave = [one for one in self._holders if section.has(one.at)], False
         ceilings, reach = self._schedule.max_share, self._last.reach
         for rank in range(i64(_RESERVE + 1)):
             rooms = [min(one.offer(rank), reach[one.at]) - ceilings[one.at] for one in holders]
@@ -275,5 +286,6 @@ class Reserves:
             for one, own in zip(holders, rooms, strict=True):
                 if own > 0.0 and wanted > 0.0:
                     ceilings[one.at] += own * min(wanted / room, 1.0)
-                    one.yielded_ceiling = ceilings[one.at]
+                    one.yielded_ceiling, gave = ceilings[one.at], True
             wanted -= room
+        return gave

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from math import fsum, inf
+from math import fsum, inf, isnan
 from typing import TYPE_CHECKING, final
 
 from librt.vecs import vec
@@ -12,6 +12,7 @@ from gridsieve.plant.circuit import BROWNOUT, load_of
 from gridsieve.plant.mesh import zeros
 from gridsieve.plant.model import AT_CEILING, State
 from gridsieve.scenario.breakers import node_buses
+from gridsieve.scenario.equipment import ramp_step
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
@@ -22,12 +23,14 @@ if TYPE_CHECKING:
 class LastRound:
     """The grid as that left it, in ``Island.bus_order``."""
 
-    def __init__(self, island: Island) -> None:
+    def __init__(self, island: Island, round_ms: float) -> None:
         self.voltage = vec[float]([1.0] * len(island.buses))
         self.share = zeros(len(island.converters))
         self.at_ceiling = vec[bool]([False] * len(self.share))
         self.reach = vec[float]([inf] * len(self.share))  # to which a ramp lets that rise next
-        self._own_loads = zeros(0)  # as in a ``State``
+        steps = [ramp_step(bus, round_ms) for bus in island.converters]
+        self._spared = vec[float]([step / 2.0 if step < inf else 0.0 for step in steps])
+        self._own_loads = zeros(3 * len(island.buses) if island.records_own_loads else 0)
 
     def take(self, state: State) -> None:
         converters: i64 = len(self.share)
@@ -36,7 +39,8 @@ class LastRound:
             self.at_ceiling[at] = state.limits[at] & AT_CEILING != 0
         for at in range(i64(len(state.bus_voltage))):
             self.voltage[converters + at] = state.bus_voltage[at]
-        self._own_loads = state.own_loads
+        for at in range(i64(len(self._own_loads))):
+            self._own_loads[at] = 0.0 if isnan(state.own_loads[at]) else state.own_loads[at]
 
     def resume(self, share: list[float], voltage: list[float]) -> None:
         """From the nodes' values. Any other bus is taken to be at their mean."""
@@ -44,6 +48,10 @@ class LastRound:
             self.voltage[at] = fsum(voltage) / float(len(voltage))
         for at in range(len(self.share)):
             self.voltage[at], self.share[at] = voltage[at], share[at]
+
+    def sure(self, at: i64) -> float:
+        """What a converter can be given next. It holds the voltage with half of its step."""
+        return self.reach[at] - self._spared[at]
 
     def drawn_kw(self, schedule: Schedule, bus: i64, voltage: float) -> float:
         """By this round's loads, and those that a user's plant has added in the last."""
@@ -90,12 +98,13 @@ class Section:
         """By how much its loads pass all that its converters can give in this round.
 
         That is at the last round's voltages, or if they were higher, at the ``highest``.
+        Of a ramp's step, only the ``sure`` half counts.
         """
         deficit = 0.0
         for bus in self.buses:
             deficit += last.drawn_kw(schedule, bus, min(max(last.voltage[bus], BROWNOUT), highest))
         for at in self.steered:
-            deficit -= self._rating[at] * min(schedule.max_share[at], last.reach[at])
+            deficit -= self._rating[at] * min(schedule.max_share[at], last.sure(at))
         for at in self.solar:
             power = min(schedule.max_share[at], last.reach[at])
             deficit -= self._rating[at] * power / max(last.voltage[at], BROWNOUT)

@@ -50,9 +50,13 @@ class StaticModel(Model):
             reference[index] = followed[index] + lag[index] * (reference[index] - followed[index])
         self.schedule.advance(round)
         circuit.rewire()
-        circuit.settle()
-        self.show(circuit.limited)
+        self.settle()
         return True
+
+    def settle(self) -> None:
+        """Under the limits that the schedule has now."""
+        self.circuit.settle()
+        self.show(self.circuit.limited)
 
     def show(self, at_limit: vec[i64]) -> None:
         """Bring the state up to date with the circuit, whose converters are at these limits."""
