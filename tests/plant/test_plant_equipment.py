@@ -304,6 +304,14 @@ def test_the_balance_agrees_with_the_lines_the_charge_and_the_sun(tmp_path, dyna
         40 * (energy.converters["i/a"].soc - 0.5), abs=0.01
     )
     lost = found.pv_curtailed + found.battery_losses + found.line_losses + found.unaccounted
-    assert came == pytest.approx(found.served + found.exported + found.charged + lost)
+    stored = found.charged + found.capacitors
+    assert came == pytest.approx(found.served + found.exported + stored + lost)
     assert min(found.exported, found.battery_losses, found.generated, *energy.unserved_kwh.values())
     assert "PV curtailed" in done.report().read_text()
+
+
+def test_what_capacitors_give_to_a_blackout_is_in_the_balance(tmp_path):
+    away = {"at": 60, "do": "trip", "nodes": ["i/a", "i/b"]}
+    built = site({"capacity_kwh": 40}, events=[away], rounds=150, converters={"dynamics": True})
+    found = run(built, tmp_path).verdict.islands[0].energy.balance
+    assert -found.capacitors > 0.05 * found.served and abs(found.unaccounted) < 0.001 * found.served

@@ -12,6 +12,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.shedding import Delays
 from gridsieve.judge.terms import NEAR_LIMIT, Array
 from gridsieve.judge.verdict import Balance, ConverterEnergy, Energy
+from gridsieve.scenario import dynamics
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.equipment import ROUND_TRIP_EFFICIENCY, most_share, round_hours
 
@@ -31,6 +32,7 @@ class EnergyMeter:
         self._delays = Delays(setting)
         self._sums: dict[str, list[int]] = {}
         self._soc, self._least_soc = np.full((2, self._count), np.nan)
+        self._voltages: list[Array] = []  # of the buses, in the first round and in the last
 
     def see(self, chunk: Chunk, counted: Array | bool = True) -> None:
         """``counted`` may leave out some of the new rounds."""
@@ -45,6 +47,8 @@ class EnergyMeter:
             found |= {"off_rounds": off != 0, "off": off * kw_per_share}
         if self._has_balance:
             found |= self._balance_kw(chunk)
+            if len(voltage := chunk.bus_voltage[new][known[:, 0]][:, self._grid.is_bus]):
+                self._voltages = [[*self._voltages, voltage[0].copy()][0], voltage[-1].copy()]
         for name, values in found.items():
             self._add(name, in_parts(values, known))
         if chunk.equipment:
@@ -79,15 +83,15 @@ class EnergyMeter:
 
     def _balance(self, found: list[ConverterEnergy], sums: dict[str, list[float]]) -> Balance:
         """Without dynamics, the lines lose just what the converters give beyond the buses' loads.
-        With them, capacitors have a part too, so the lines get no more than their ohms allow."""
+        With them, the capacitors have a part in that."""
         kwh = dict.fromkeys(Balance.__struct_fields__, 0.0)
         kwh["served"], kwh["generated"] = sums["served"][0], sums["generated"][0]
         island = self._setting.case.island
         beyond = sum(one.net_kwh for one in found) + kwh["generated"] - kwh["served"]
-        stated, error = sums["lost"][0], self._setting.case.settings.sensors.line_error
-        allowed = min(max(beyond, stated / (1 + error)), stated / (1 - error))
-        kwh["line_losses"] = allowed if island.dynamics else beyond
-        kwh["unaccounted"] = beyond - kwh["line_losses"] + sums["overdue"][0]
+        kwh["line_losses"] = sums["lost"][0] if island.dynamics else beyond
+        left, stored = beyond - kwh["line_losses"], self._stored_kwh()
+        kwh["capacitors"] = min(max(left, min(stored, 0.0)), max(stored, 0.0))
+        kwh["unaccounted"] = left - kwh["capacitors"] + sums["overdue"][0]
         kwh["served"] -= sums["overdue"][0]
         for bus, one, sun in zip(island.converters, found, sums["sun"], strict=True):
             if bus.mppt:
@@ -103,6 +107,15 @@ class EnergyMeter:
                 kwh["imported"] += one.given_kwh
                 kwh["exported"] += one.taken_kwh
         return Balance(**{name: float(f"{amount:.7g}") for name, amount in kwh.items()})
+
+    def _stored_kwh(self) -> float:
+        """What the capacitors have gained. The ends of the rounds show only some of that."""
+        settings, island = self._setting.case.settings, self._setting.case.island
+        if not (island.dynamics and self._voltages):
+            return 0.0
+        first, last = self._voltages
+        kilojoules = np.dot(dynamics.of(settings, island).capacitance, last**2 - first**2) / 2
+        return float(1000 * kilojoules / settings.round_ms * round_hours(settings, island))
 
     def _off_share(self, chunk: Chunk) -> Array:
         """By new round: how far each converter has lastingly been from the others, or 0.

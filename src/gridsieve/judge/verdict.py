@@ -165,6 +165,7 @@ class Balance(Struct, kw_only=True):
     charged: float
     battery_losses: float
     line_losses: float
+    capacitors: float = 0.0  # with dynamics: what they took, or if negative, gave
     unaccounted: float  # what dynamics hide within rounds, and what relays were late to shed
 
 
