@@ -148,6 +148,11 @@ def test_check_says_which_sections_can_carry_their_load():
     assert "The section of s/pump is DEAD" in words and "watcher" not in words
 
 
+def test_check_tells_of_openings_in_the_order_of_time():
+    words = check.describe(check.analyse(ship(SPLIT, DARK)))
+    assert words.index("From round 250, opening") < words.index("From round 300, opening")
+
+
 def test_a_dead_section_does_not_make_the_loop_unstable():
     (found,) = check.analyse(ship(DARK | {"at": 0})).islands
     assert found.stability.radius < 1 and not found.stability.amiss

@@ -262,7 +262,8 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         )
     yield from _liars(island, f)
     yield from _range_promise(island, f)
-    for opening in sorted(island.openings, key=_is_sound)[:SHOWN]:
+    worst = sorted(island.openings, key=_is_sound)[:SHOWN]
+    for opening in sorted(worst, key=lambda opening: opening.round):
         yield from _opening(opening, f)
     if len(island.openings) > SHOWN:
         yield f"It splits in {_count(len(island.openings) - SHOWN, 'more way')}; --json has all."
