@@ -9,8 +9,9 @@ from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import bursts, classes, false_data, islands
 from gridsieve.scenario.attacks import ATTACKS, PLUG_IN, SHAPE_KEYS, VALUES, traits
+from gridsieve.scenario.defaults import without_defaults
 from gridsieve.scenario.kinds import KINDS, RESTORABLE
-from gridsieve.scenario.model import Event, Island, without_defaults
+from gridsieve.scenario.model import Event, Island
 from gridsieve.scenario.place import Place, absolute, shown
 from gridsieve.scenario.waveform import SHAPES
 

@@ -11,7 +11,8 @@ from typing import Any, TypedDict, Unpack
 import msgspec
 
 from gridsieve.scenario import classes, series
-from gridsieve.scenario.model import RECORDED, Bus, Event, Scenario, without_defaults
+from gridsieve.scenario.defaults import without_defaults
+from gridsieve.scenario.model import RECORDED, Bus, Event, Scenario
 from gridsieve.scenario.place import Place, parse_toml, read_text
 from gridsieve.scenario.resolve import check_resolved, injected, resolve
 

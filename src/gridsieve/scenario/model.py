@@ -4,8 +4,6 @@ This is what the engines run and what a run folder's ``scenario.toml`` holds.
 """
 
 from collections import Counter
-from collections.abc import Mapping
-from functools import cache
 from typing import Annotated, Any, ClassVar, Literal, NamedTuple
 
 from msgspec import Meta, Struct, field, structs
@@ -367,30 +365,6 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
         return parts
 
 
-class Profile(Struct, kw_only=True, forbid_unknown_fields=True):
-    """A table over time, as a file names it. A resolved scenario has series in its place."""
-
-    file: str
-    island: str = "*"  # a name or a glob
-    compress: Positive = 1.0  # seconds of the profile in one second of the run
-    at: Round | None = None  # the round of `start`; left out, 0
-    start: str | None = None  # a time in the table; left out, its first row's
-    drives: str | None = None
-    unit: str | None = None
-    multiply: Size | None = None  # left out, 1
-    columns: dict[str, str | list[str]] = {}  # by bus: the heading, or several to add up
-    bus_column: str | None = None  # for a table with a row for each time and bus
-    value_column: str | None = None
-    missing: list[Number | str] | None = None  # numbers and words that mark a gap
-    ignore: list[str] = []  # headings
-    decimal: Literal[".", ","] | None = None
-    time: str | list[str] | None = None  # the heading, or several to join with spaces
-    time_format: str | None = None  # for strptime
-    time_unit: str | None = None
-    timezone: str | None = None
-    step_s: Positive | None = None  # between rows, in place of their times
-
-
 class Series(Struct, kw_only=True, forbid_unknown_fields=True):
     """One column of a profile, with its times turned into rounds. A value holds until the next."""
 
@@ -511,17 +485,3 @@ class Scenario(Settings, kw_only=True):
     islands: list[Island] = field(name="island")
     events: list[Event] = field(name="event", default_factory=list)
     series: list[Series] = []
-
-
-def without_defaults(table: Mapping[str, Any], kind: type[Struct]) -> dict[str, Any]:
-    """A table less the keys that say nothing.
-
-    ``omit_defaults`` goes by identity, so it misses the defaults of a copied or unpickled struct.
-    """
-    defaults = _defaults(kind)
-    return {key: value for key, value in table.items() if defaults.get(key, ...) != value}
-
-
-@cache
-def _defaults(kind: type[Struct]) -> dict[str, Any]:
-    return {field.encode_name: field.default for field in structs.fields(kind)}

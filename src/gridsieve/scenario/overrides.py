@@ -10,6 +10,7 @@ from typing import Any
 
 from gridsieve.scenario import events, false_data, islands, model
 from gridsieve.scenario.place import Place
+from gridsieve.scenario.profile import Profile
 
 _INDEX = re.compile(r"\[(\d+)\]")
 _GRID_LISTS = ("buses", "lines", "links")
@@ -32,7 +33,7 @@ _KEYS = {  # of each kind of table, by the key that holds it
             "buses": model.Bus,
             "lines": model.Line,
             "meters": model.Meter,
-            "profile": model.Profile,
+            "profile": Profile,
             "program": model.Program,
             "rig": model.Rig,
             "registers": model.Register,

@@ -1,7 +1,6 @@
 """Profiles: tables of loads or limits over time, sped up and turned into series."""
 
-import fnmatch
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -10,13 +9,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from gridsieve.errors import InputError
 from gridsieve.scenario import draw, limits
-from gridsieve.scenario.generate import nominal_kw
-from gridsieve.scenario.model import Island, Profile, Series, Settings
+from gridsieve.scenario.model import Island, Series, Settings
 from gridsieve.scenario.place import Place, named_file, shown
-from gridsieve.scenario.tables import generation, steps, times, units
-from gridsieve.scenario.tables.cells import find, listed, plain, speller
+from gridsieve.scenario.profile import Profile
+from gridsieve.scenario.tables import generation, steps, times
+from gridsieve.scenario.tables.cells import find, listed, plain
+from gridsieve.scenario.tables.driven import Buses
 from gridsieve.scenario.tables.quantities import Quantities
 from gridsieve.scenario.tables.table import Table
 from gridsieve.scenario.tables.units import KW_IN
@@ -25,17 +24,10 @@ Numbers = NDArray[np.float64]
 _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and decimal mark
 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
-_EVERY_BUS = "all"
 _THREADS = 8
 _NEARLY = 1 - 1e-9  # a fit that only a perfect one beats
 _FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
 _DAY_S = 86400
-_PICK = (
-    'To pick columns, give the profile columns = { BUS = "HEADING" }; '
-    "for a table with a row for each bus, bus_column and value_column. "
-    "Above numbered buses, begin a title with #, or name the columns"
-)
-_PICK_ROWS = 'To pick rows by their name in bus_column, give the profile columns = { BUS = "NAME" }'
 
 
 class _Column(NamedTuple):
@@ -101,32 +93,13 @@ class _Reader:
         unit = (profile.unit or usual).lower()
         self._unit = (place / "unit").choose("unit", unit, self._units)
         self._islands = draw.matching(profile.island, islands, place / "island")
-        self._base_kw: dict[str, float] = {}  # what a scale of 1 is, by bus
-        self._generating: set[str] = set()  # the buses that have a `generation_kw`
-        self._loadless: set[str] = set()  # and those of them that have no load
-        self._unnamed: set[str] = set()  # the buses that only `all` drives
+        self._buses = Buses([islands[name] for name in self._islands], idle, self._limit)
         self.drawing: set[str] = set()
-        self._by_name: dict[str, list[str]] = {}
-        for island in map(islands.__getitem__, self._islands):
-            for bus in island.converters if self._limit else island.buses:
-                node = f"{island.name}/{bus.name}"
-                rated = bus.rating_kw if self._limit else None
-                self._base_kw[node] = rated or nominal_kw(bus, island.volts)
-                if bus.generation_kw and not self._limit:
-                    self._generating.add(node)
-                    if not generation.has_load(bus):
-                        self._loadless.add(node)
-                        self._base_kw[node] -= bus.generation_kw
-                for name in (bus.name, node):
-                    self._by_name.setdefault(name, []).append(node)
-            for name in idle.get(island.name, ()):  # its column drives nothing
-                self._by_name = {name: [], f"{island.name}/{name}": []} | self._by_name
-        self._spelled = speller(self._by_name)
 
         key = profile.file, profile.decimal
         if key not in tables or self._fit(tables[key].headings) < _NEARLY:
             names = {
-                *self._by_name,
+                *self._buses.by_name,
                 *(n for one in profile.columns.values() for n in _several(one)),
             }
             tables[key] = Table(
@@ -177,7 +150,9 @@ class _Reader:
 
     def sparing(self, sources: set[str]) -> Iterator[Series]:
         """Its series. A multiple for `all` is not for buses that only generate."""
-        spared = sources & self._unnamed if self._unit == "scale" and not self._limit else set()
+        spared = (
+            sources & self._buses.unnamed if self._unit == "scale" and not self._limit else set()
+        )
         for series in self.series:
             if nodes := [node for node in series.nodes if node not in spared]:
                 yield replace(series, nodes=nodes)
@@ -198,15 +173,8 @@ class _Reader:
             own = times.columns(cells)  # a title too may begin with an empty cell
             found.append(bool(own) and (1 if cells[own[0]] else _NEARLY))
         if not self._profile.columns and self._profile.bus_column is None:
-            found.append(any(map(self._bus_in, cells)))
+            found.append(any(map(self._buses.name_in, cells)))
         return sum(found) / len(found)
-
-    def _bus_in(self, heading: str) -> str | None:
-        """The name that a heading is, or begins with if the rest is a unit."""
-        for name in heading, *units.without(heading):
-            if self._spelled(name) in self._by_name or plain(name) == _EVERY_BUS:
-                return name
-        return None
 
     def _time_columns(self) -> list[int]:
         table, profile = self._table, self._profile
@@ -252,7 +220,7 @@ class _Reader:
         columns = {bus: [table.column(heading) for heading in each] for bus, each in lists.items()}
         for at, heading in enumerate(() if lists else table.headings):
             free = heading and at not in self._own and at not in self._ignored
-            known = self._bus_in(heading)
+            known = self._buses.name_in(heading)
             if free and (known == heading or table.has_numbers(at)):
                 if (name := known or heading) in columns:
                     raise table.place.error(f"the header has the column {shown(name)} twice")
@@ -277,7 +245,9 @@ class _Reader:
         rest = sorted(set(range(len(table.headings))).difference(used, self._own, names))
         unused = [at for at in rest if at not in self._ignored]
         table.ignore(unused)
-        nodes = self._share_out(sources)
+        scales_loads = (self._drives, self._unit) == ("load", "scale")
+        here = self._place / "columns" if profile.columns else table.place
+        nodes = self._buses.share_out(sources, profile, scales_loads, here, table.place)
         if not profile.step_s:
             self._times = times.Times(
                 table, self._own, profile, times.zone(profile, self._place), used, unused
@@ -288,7 +258,7 @@ class _Reader:
             self._unit,
             self._units,
             unused,
-            lambda name: self._spelled(name) in self._by_name,
+            self._buses.knows,
         )
         with ThreadPoolExecutor(_THREADS) as pool:
             numbers = dict(
@@ -346,40 +316,6 @@ class _Reader:
         if (unknown.any(axis=0) != unknown.all(axis=0)).any():
             self._table.note(f"in the sum for {shown(name)}, a part is 0 until its first value")
         return seconds, np.where(unknown.all(axis=0), np.nan, np.nansum(values, axis=0))
-
-    def _share_out(self, names: Iterable[str]) -> dict[str, list[str]]:
-        """The buses that each name drives. A full name beats a bus's, a glob, and then all."""
-        claims = []
-        for name in names:
-            if (spelled := self._spelled(name)) in self._by_name:
-                claims.append((3 if "/" in spelled else 2, name, self._by_name[spelled]))
-            elif plain(name) == _EVERY_BUS:
-                spared = self._loadless if (self._drives, self._unit) == ("load", "scale") else ()
-                claims.append((0, name, [node for node in self._base_kw if node not in spared]))
-            elif self._profile.columns and (matches := self._matching(name)):
-                claims.append((1, name, matches))
-            else:
-                what = "converter" if self._limit else "bus"
-                here = self._place / "columns" if self._profile.columns else self._table.place
-                error = here.unknown(what, name, [*self._by_name, _EVERY_BUS])
-                raise InputError(f"{error}\n{_PICK_ROWS if self._profile.bus_column else _PICK}")
-        owner: dict[str, tuple[int, str]] = {}
-        for rank, name, nodes in sorted(claims, key=lambda claim: claim[0]):
-            for node in nodes:
-                if rank != 1 and owner.get(node, (-1,))[0] == rank:
-                    cause = f"both {shown(owner[node][1])} and {shown(name)} would drive {node}"
-                    raise self._table.place.error(cause)
-                owner[node] = rank, name
-        self._unnamed = {node for node, (rank, _) in owner.items() if not rank}
-        shares: dict[str, list[str]] = {name: [] for _, name, _ in claims}
-        for node, (_, name) in owner.items():
-            shares[name].append(node)
-        return shares
-
-    def _matching(self, glob: str) -> list[str]:
-        """A glob is for the buses' own names, or for their full names if it has a ``/``."""
-        names = (name for name in self._by_name if ("/" in name) == ("/" in glob))
-        return [node for name in fnmatch.filter(names, glob) for node in self._by_name[name]]
 
     def _series(self, columns: list[_Column]) -> Iterator[Series]:
         profile, settings = self._profile, self._settings
@@ -444,7 +380,7 @@ class _Reader:
 
     def _check_sense(self, column: _Column) -> None:
         """Refuse a column that would do nothing, or perhaps the opposite of what was meant."""
-        starts = [self._base_kw[node] for node in column.nodes]
+        starts = [self._buses.base_kw[node] for node in column.nodes]
         least, most = np.fmin.reduce(column.values), np.fmax.reduce(column.values)
         place = self._table.place / column.heading
         if self._drives == "load_factor" and least < 0:
@@ -456,7 +392,7 @@ class _Reader:
             )
         if self._profile.drives is not None:
             return
-        if self._unit != "scale" and least < 0 < most and self._generating & {*column.nodes}:
+        if self._unit != "scale" and least < 0 < most and self._buses.generating & {*column.nodes}:
             raise place.error(
                 "it changes sign, so it may be net of the bus's generation_kw; if so, take that "
                 'out of the bus table, and if not, give drives = "load"'
@@ -489,7 +425,7 @@ class _Reader:
             if self._unit == "scale":
                 by_factor = {}
                 for node in column.nodes:
-                    by_factor.setdefault(factor * self._base_kw[node], []).append(node)
+                    by_factor.setdefault(factor * self._buses.base_kw[node], []).append(node)
         for factor, nodes in by_factor.items():
             scaled = values if factor == 1 else factor * values + 0.0  # 0.0, never -0.0
             if max(scaled.max(), -scaled.min()) > limits.MAGNITUDE:

@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.scenario import limits
-from gridsieve.scenario.model import Profile
 from gridsieve.scenario.place import shown
+from gridsieve.scenario.profile import Profile
 from gridsieve.scenario.tables import units
 from gridsieve.scenario.tables.table import Table
 from gridsieve.scenario.tables.units import KW_IN, Unit

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
-from gridsieve.scenario.model import Profile
 from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.profile import Profile
 from gridsieve.scenario.tables import dates, units
 from gridsieve.scenario.tables.cells import as_toml, has_digit, is_number, plain
 from gridsieve.scenario.tables.table import Table

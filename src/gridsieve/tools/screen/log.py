@@ -9,8 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from gridsieve.judge.terms import Array
-from gridsieve.scenario.model import Island, Profile
+from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.profile import Profile
 from gridsieve.scenario.rigs import lines_at
 from gridsieve.scenario.tables import times, units
 from gridsieve.scenario.tables.cells import plain, speller, tidy
