@@ -80,3 +80,6 @@ That alone made a test of another lie pass: with the liar sharing too, equal sha
 `unseen` needed only a cut somewhere. Now equal shares within each piece must trip the relay too.
 
 I first dropped all excuse for a converter that is down. In 3 of about 200 drawn runs that blamed the controllers for an overload: they shed what they cannot carry, as `safe` asks, and a frozen converter takes it up. That is a cause again.
+
+I then drew 300 lies beside tight relays under four policies, each with its twin. In 21, only the run with the lie had a trip, and one of those still had a cause: I had let the mean be 0.01 off in the fair flow, even where the lie had dragged it further. The real mean now decides.
+Of 400 fuzzed runs with protection, three have a trip that lost its cause by all of this. The two that I read came just after other converters had gone, with the mean voltage over 0.01 low.

@@ -86,11 +86,13 @@ These are the unsafe runs among 2,000 new seeds from 150000000, put to the same 
 | `unseen` or `step`, which only an all-knowing controller could have saved | 55 | 49 | 423 |
 | no cause | **24** | 44 | 391 |
 
-Of those seeds, 82 fail, or 4.1%. Grouped by the events in force and the clause that broke:
+That `unseen` still let the mean be 0.01 off in the load flow, however far off it really was. At a droop of 0.05 that is a fifth of a rating. Now the mean must really be within 0.01, or the cell be outside at nominal, which took the cause from five more runs.
+
+So 87 of those seeds fail, or 4.4%. Grouped by the events in force and the clause that broke:
 
 | runs | mechanism |
 |---|---|
 | 28 | A `spoof` swings its converter, and `agreement` breaks. No message can stop a converter. A slower report would hide the estimates' spread, and leave the true shares as far apart, so I did not build it. |
-| 33 | The grid is unsafe beside converters that are frozen, cut off or hijacked. In those that I read, only unequal shares or another mean voltage would have saved it. |
+| 38 | The grid is unsafe beside converters that are frozen, cut off or hijacked. In those that I read, only unequal shares or another mean voltage would have saved it. |
 | 9 | The same with healthy controllers, at the edge of an overload. Loads of fixed power would fit near the upper voltage limit, and the controllers stay near the lower. |
 | 12 | `agreement` breaks otherwise, in eight beside full disks. |

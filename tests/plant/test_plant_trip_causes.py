@@ -89,6 +89,12 @@ def test_a_lie_that_drags_the_liars_own_converter_into_its_relay_is_their_doing(
     assert verdict.promises["safe"] == ("held" if cause else "broken")
 
 
+def test_and_so_is_one_that_drags_the_voltage_from_under_a_converter_that_is_down(tmp_path):
+    events = LIE | {"nodes": ["i/c"], "share": 0.1}, {"at": 200, "do": "crash", "nodes": ["i/a"]}
+    built = site(*events, a={"trip_above": 0.45}, control=PLAIN, load_kw=60)
+    assert [trip.cause for trip in run(built, tmp_path).verdict.trips] == [None]
+
+
 def test_malware_that_comes_later_is_no_cause(tmp_path):
     drive = {"at": 550, "do": "hijack", "nodes": ["i/a"], "attack": "drive"}
     drive["options"] = {"setpoint": 1.2}

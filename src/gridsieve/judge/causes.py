@@ -12,7 +12,7 @@ from gridsieve.judge import windows
 from gridsieve.judge.best_case import Way, best_case, unsteered
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import alike
-from gridsieve.judge.load_flow import SectionFlow, flows, near_a_limit
+from gridsieve.judge.load_flow import SectionFlow, flows
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Cause
@@ -102,20 +102,21 @@ def _held(chunk: Chunk, flow: SectionFlow, what: Quantity, is_short: Array) -> A
 def _unseen(chunk: Chunk, flow: SectionFlow, what: Quantity, out: Array, is_short: Array) -> Array:
     """The cells that only converters could have saved which no news of them can reach.
 
-    Those must not have made the trouble. So they were cut off, or equal shares would make it too.
+    Those must not have made the trouble. So they kept the mean voltage, or the cell would be
+    outside at nominal too, or they were cut off.
     """
     if not out.any():
         return out
     rows, limits, fair = flow.rows, chunk.setting.case.settings.limits, flow.fair[-1]
     if what == "voltage":
-        out = out & (
-            near_a_limit(fair.voltage, limits.voltage) & ((fair.voltage < 1) == is_short)
-            | (flow.free & chunk.minor[rows]).any(axis=1, keepdims=True)
-        )
+        low, high = limits.voltage
+        stays = np.where(is_short, fair.voltage < low, fair.voltage > high)
+        stays |= (flow.free & chunk.minor[rows]).any(axis=1, keepdims=True)
+        out = out & (stays | flow.is_nominal[:, None])
         sees = out @ chunk.setting.grid.beside > 0
     else:  # only its own ammeter tells a converter's current from its bus's load
-        way = np.where(is_short, 1, -1)
-        sees = out = out & ~flow.free & (way * flow.on_droop(fair, way) > limits.share)
+        stays = np.where(is_short, 1, -1) * flow.on_droop(fair) > limits.share
+        sees = out = out & ~flow.free & (stays | flow.is_nominal[:, None])
     sees = sees & (chunk.healthy & chunk.running)[rows]
     hears = np.asarray((alike(chunk.piece[rows]) & sees[:, None]).any(axis=2))
     return _forced(chunk, flow.moving_only(hears), out, is_short)[0]

@@ -126,13 +126,16 @@ class SectionFlow:
         """If the free converters share equally: with the others in place, and on their droops."""
         return self._others_in_place, self._others_on_droop
 
-    def on_droop(self, flow: LoadFlow, way: Array) -> Array:
-        """The share on each droop line in that flow, if the mean is off as far as is allowed.
+    @cached_property
+    def is_nominal(self) -> Array:
+        """Where the converters' mean voltage was as near to nominal as `agreement` asks."""
+        voltage = np.where(self.converters, self._chunk.voltage[self.rows], 0)
+        mean = voltage.sum(axis=1) / self.converters.sum(axis=1)
+        return np.asarray(np.abs(mean - 1) <= MEAN_VOLTAGE_LIMIT)
 
-        ``way`` is the sign of the shares that this makes larger.
-        """
-        voltage = flow.voltage[:, : self.free.shape[1]] - way * MEAN_VOLTAGE_LIMIT
-        share = (self.setpoints - voltage) / self._grid.droop
+    def on_droop(self, flow: LoadFlow) -> Array:
+        """The share on each droop line at that flow's voltages."""
+        share = (self.setpoints - flow.voltage[:, : self.free.shape[1]]) / self._grid.droop
         return np.asarray(share.clip(self._floor, self._ceiling))
 
     @property

@@ -16,7 +16,7 @@ from gridsieve.judge.load_flow import (
 )
 from gridsieve.judge.scorecard import finite
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import MEAN_VOLTAGE_LIMIT, NEVER, NOTICE, QUIET, SHARE_LIMIT, Array
+from gridsieve.judge.terms import NEVER, NOTICE, QUIET, SHARE_LIMIT, Array
 from gridsieve.judge.verdict import Cause, Liar, Trip
 from gridsieve.scenario.protection import Relay
 
@@ -99,8 +99,8 @@ def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
     for flow in _flows_at(chunk, relay, rows):
         needed_a = np.where(_is_right(chunk, flow), FULL, 1.0) * relay.setting_a
         is_over = (_amperes(chunk, at, flow, *flow.fair) >= needed_a) | _are_spent(chunk, flow)
-        if not relay.lines:  # they shed what they cannot carry onto one that is not free
-            is_over |= ~flow.free[:, relay.watches] & flow.overload
+        if not relay.lines:  # one that is not free follows the voltage, which an overload sags
+            is_over |= ~flow.free[:, relay.watches] & (flow.is_nominal | flow.overload)
         some_held = np.asarray((flow.converters & ~flow.free).any(axis=1))
         pieces = np.where(flow.free & chunk.healthy[flow.rows], chunk.piece[flow.rows], np.nan)
         apart = np.fmin.reduce(pieces, axis=1) < np.fmax.reduce(pieces, axis=1)
@@ -117,9 +117,8 @@ def _lasting_cause(chunk: Chunk, at: int, rows: Array) -> Cause | None:
 def _is_right(chunk: Chunk, flow: SectionFlow) -> Array:
     """Where the grid is as near to equal shares at nominal voltage as `agreement` asks."""
     rows, fair, grid = flow.rows, flow.fair[0], chunk.setting.grid
-    mean = (chunk.voltage[rows] * flow.converters).sum(axis=1) / flow.converters.sum(axis=1)
     unequal = np.abs(chunk.share[rows] - fair.share) > SHARE_LIMIT + grid.sheet.current_error
-    return np.asarray((np.abs(mean - 1) <= MEAN_VOLTAGE_LIMIT) & ~(unequal & flow.free).any(axis=1))
+    return np.asarray(flow.is_nominal & ~(unequal & flow.free).any(axis=1))
 
 
 def _are_spent(chunk: Chunk, flow: SectionFlow) -> Array:
@@ -190,16 +189,13 @@ def _flows_at(chunk: Chunk, relay: Relay, rows: Array) -> list[SectionFlow]:
 
 
 def _amperes(chunk: Chunk, at: int, flow: SectionFlow, *cases: LoadFlow) -> Array:
-    """The least that it would have carried in these load flows.
-
-    A converter that is not free follows the voltage, whose mean they may leave a little off.
-    """
+    """The least that it would have carried in these load flows."""
     grid, rows, volts = chunk.setting.grid, flow.rows, chunk.setting.case.island.volts
     relay, now = grid.relays[at], chunk.loads.conditions
     which = relay.watches
     if not relay.lines:
-        way = np.sign(chunk.share[rows])
-        on_droop = (flow.on_droop(cases[-1], way) * way).clip(0)  # it may have followed a sag
+        on_droop = flow.on_droop(cases[-1]) * np.sign(chunk.share[rows])
+        on_droop = on_droop.clip(0)  # it may have followed a sag
         shares = [np.where(flow.free, one.share, on_droop)[:, which] for one in cases]
         return np.asarray(np.abs(shares).min(axis=0) * 1000 * grid.rating_kw[which] / volts)
     # The grid may not be at rest, so the flows tell only how the current would change.
