@@ -248,7 +248,8 @@ def test_an_island_whose_checkpoint_is_lost_costs_no_other_its_verdict(part, wri
     second.logs(30, island=1)
     second.signal_all(signal.SIGSTOP)
     writer = read_ledger(first.out).islands[1].owner
-    *earlier, _ = sorted(filter(Path.is_file, tmp_path.glob(f"store/{writer}/**/[0-9]*")))
+    segments = filter(Path.is_file, tmp_path.glob(f"store/{writer}/**/[0-9]*"))
+    *earlier, _ = sorted(segments, key=lambda path: int(path.name))
     for path in earlier:
         flip(path, 10)
     first.ends(3)
