@@ -6,6 +6,7 @@
 
 **Fix.** The second is now counted in the program's own time (`firmware/grace.py`): what its main threads compute, and the time for which all of them sleep. A wait for a core or a disk costs nothing. The second that it has to write its files at the end is counted likewise, since a busy machine could take that too.
 It is at rest only if two looks in a row find the same processes, in the same states and with the same CPU time. Before, two looks could both fall between the deaths in a chain of wrappers.
+A main thread that only waits for another, as Java's does, looked at rest too. Its other threads now count, unless one of them is waiting for input.
 
 **Not chosen.**
 

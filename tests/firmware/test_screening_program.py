@@ -386,6 +386,21 @@ def test_a_program_that_is_starved_of_its_core_still_shows_that_it_dies(shell):
     assert "isle/0: in round 99, program" in done.stdout + done.stderr
 
 
+def test_so_does_one_whose_main_thread_only_waits_for_another(shell):
+    (shell.folder / "fw.py").write_text(
+        "import os, sys, threading, time\ninput(); print('ready', flush=True)\n"
+        "def serve():\n"
+        "    for words in map(str.split, sys.stdin):\n"
+        "        print(words[0], words[2], flush=True)\n"
+        "        end = time.process_time() + 0.3\n"
+        "        while words[0] == '99': time.process_time() < end or os._exit(1)\n"
+        "threading.Thread(target=serve).start()\n"
+    )
+    program = f'program=[{{nodes=["isle/0"],command=["{sys.executable}","fw.py"]}}]'
+    options = "--engine=virtual", "--rounds=100", "--no-report", "--out=o"
+    shell("run", "small.toml", *options, "--set", program, expect=3)
+
+
 def test_the_run_does_not_wait_for_an_idle_thread_until_a_watchdog_bites(shell):
     (shell.folder / "fw.py").write_text(
         "import os, signal, sys, threading\ninput(); print('ready', flush=True)\n"

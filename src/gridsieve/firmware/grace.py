@@ -12,7 +12,7 @@ GRACE_S: Final = 1.0
 class Grace:
     """It is spent by computing and by sleeping, but not by waiting for a core or a disk.
 
-    Only main threads count. A wait for an idle thread would trip a sound program's watchdog.
+    Not all threads count, as a wait for an idle task would trip a sound program's watchdog.
     """
 
     def __init__(self, pid: int) -> None:
@@ -35,13 +35,20 @@ class Grace:
         return self._left_s > 0.0
 
     def _look(self) -> dict[int, kernel.Thread]:
-        threads = {}
+        threads: dict[int, kernel.Thread] = {}
         with suppress(OSError):  # it has been reaped
             for pid in kernel.family(self._pid):
-                threads[pid] = kernel.thread(pid, pid)
-                if threads[pid].state == "Z":  # its parent is told only once the others have ended
-                    threads |= {one: kernel.thread(pid, one) for one in kernel.own_threads(pid)}
+                threads |= {one: kernel.thread(pid, one) for one in _working_threads(pid)}
         return threads
+
+
+def _working_threads(pid: int) -> list[int]:
+    """The main one, unless that has ended or waits for the others, and none waits for input."""
+    threads = kernel.own_threads(pid)
+    leaves_it = "futex" in kernel.sleeps_in(pid, pid) or kernel.condition(pid)[0] == "Z"
+    if leaves_it and not any("pipe_read" in kernel.sleeps_in(pid, one) for one in threads):
+        return threads
+    return [pid]
 
 
 def _is_busy(thread: kernel.Thread) -> bool:

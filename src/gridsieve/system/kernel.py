@@ -62,6 +62,13 @@ def thread(pid: int, number: int) -> Thread:
     return Thread("X", 0.0)
 
 
+def sleeps_in(pid: int, number: int) -> str:
+    """The kernel's function in which a thread sleeps. Nothing of use where it does not say."""
+    with suppress(OSError), open(f"/proc/{pid}/task/{number}/wchan", "rb", 0) as file:
+        return file.read(256).decode()
+    return ""
+
+
 def own_threads(pid: int) -> list[int]:
     with suppress(OSError):
         return list(map(int, os.listdir(f"/proc/{pid}/task")))
