@@ -158,6 +158,13 @@ def test_the_islands_of_a_lost_host_are_shared_and_no_others_move():
     assert {one.island for one in moves} == lost and controllers(ledger) == [64] * 3
 
 
+def test_a_lost_hosts_islands_stay_together_while_the_loads_stay_about_even():
+    ledger = ledger_of([10] * 1000, [500] * 20)
+    ledger.apply(Fence(A, D, 1, [reached(9, island=one)[0] for one in ledger.writers[D].owns]))
+    ledger.apply(Takeover(A, moves := placement.place(ledger)))
+    assert len({one.owner for one in moves}) <= 10 and max(controllers(ledger)) <= 560
+
+
 @pytest.mark.parametrize(("capacity", "moved"), [(96, 0), (80, 2), (20, 4)])
 def test_a_late_host_takes_islands_only_from_overloaded_ones(capacity, moved):
     ledger = ledger_of([16] * 12, [capacity] * 2)

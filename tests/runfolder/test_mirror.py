@@ -6,7 +6,7 @@ import os
 import tracemalloc
 from contextlib import nullcontext
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from gather_rigs import flip
@@ -112,6 +112,21 @@ def test_only_what_the_folder_lacks_is_fetched(tmp_path, islands, wanted):
     frames = (one for path in log.files(tmp_path / "own") for one in log.entries(path))
     assert [one.head.key.number for one in frames] == [*wanted]
     assert read_ledger(tmp_path / "own").entries == ledger.entries
+
+
+def test_cells_that_need_the_same_log_fetch_it_once(tmp_path):
+    store, ledger = FolderStore(tmp_path / "store"), Ledger()
+    for one in (*ENTRIES, entries.Release(RUN, 20, [entries.Progress(0, 0, 0, 0, 0, 500, 0)])):
+        ledger.apply(one)
+    create(store, entry(0), *map(segment, range(20)))
+    store.fetch = AsyncMock(wraps=store.fetch)
+    mirror = Mirror(tmp_path / "own", store)
+
+    async def fetch_for_three():
+        await asyncio.gather(*(mirror.fetch_spans(ledger, [0]) for _ in range(3)))
+
+    asyncio.run(fetch_for_three())
+    assert store.fetch.await_count == 20
 
 
 def test_a_folder_takes_no_ledger_of_another_run(tmp_path):

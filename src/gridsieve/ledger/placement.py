@@ -2,9 +2,12 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 
 from gridsieve.ledger.entries import Placement
 from gridsieve.ledger.state import Ledger, Writer
+
+_UNEVEN = 0.1  # of a capacity; journal/takeovers-on-real-machines.md has the figures
 
 
 @dataclass
@@ -39,15 +42,32 @@ class _Loads:
         return (sum(self.of[writer] for writer in crew) + more) / self.capacity(crew)
 
 
+def usage(ledger: Ledger, writer: str) -> float:
+    """Above 1, it has more controllers than it can run at full pace."""
+    return _Loads.read(ledger).usage([writer]) if ledger.is_live(writer) else 0.0
+
+
 def place(ledger: Ledger) -> list[Placement]:
-    """Owners for the vacant islands, the largest first. None while all hosts are full."""
+    """Owners for the vacant islands, the largest first. None while all hosts are full.
+
+    Those that have run together stay so, as far as that leaves the loads about even. Each part of
+    a cell needs a start, a monitor and a copy of the log for itself.
+    """
     loads, crews, placements = _Loads.read(ledger), _crews(ledger), []
     if not any(crews):
         return []
     plants = {writer.id: len(writer.owns) for writer in ledger.live()}
+    takers: dict[tuple[str, int], list[list[str]]] = defaultdict(list)  # of each cell's islands
     for island in sorted(ledger.vacant, key=lambda one: (-ledger.islands[one].size, one)):
-        size = ledger.islands[island].size
-        crew = min(crews, key=lambda crew: loads.usage(crew, size))
+        size, spans = ledger.islands[island].size, ledger.islands[island].spans
+        after = partial(loads.usage, more=size)
+        crew = min(crews, key=after)
+        if spans:
+            theirs = takers[spans[-1].writer, spans[-1].rounds.stop]
+            if near := [one for one in theirs if after(one) <= after(crew) + _UNEVEN]:
+                crew = min(near, key=after)
+            else:
+                theirs.append(crew)
         owner = min(crew, key=lambda one: (plants[one] + 1) / loads.capacity([one]))
         plants[owner] += 1
         loads.add(crew, size)

@@ -8,6 +8,7 @@ judge and ``gather`` read only what counts, and a long run needs few files.
 import asyncio
 import os
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
@@ -19,7 +20,15 @@ from typing import NamedTuple, ParamSpec, TypeVar
 from msgspec import Struct, msgpack
 
 from gridsieve.errors import InputError, MachineError
-from gridsieve.ledger.entries import MAGIC, Segment, Tombstone, decode_entry, decode_segment, encode
+from gridsieve.ledger.entries import (
+    MAGIC,
+    Entry,
+    Segment,
+    Tombstone,
+    decode_entry,
+    decode_segment,
+    encode,
+)
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LEDGER, OWN_DISK_S, Damaged, Name, Store, Voter
 from gridsieve.records import log
@@ -66,6 +75,8 @@ class Mirror(Store):
         self._entries: list[bytes] | None = None
         self._logs: dict[str, _WritersLog] = {}
         self._passed_on: dict[Path, int] = {}  # each file's size by then
+        self._turns = asyncio.Semaphore(_LOGS_AT_ONCE)
+        self._fetching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # so that none comes twice
 
     async def create(self, name: Name, value: bytes) -> bytes:
         if self._inner is None:
@@ -111,17 +122,15 @@ class Mirror(Store):
         """
         if (inner := self._inner) is None:
             return
-        for number, entry in enumerate(list(ledger.entries)):
-            name = Name(LEDGER, number)
-            await self._do(self._add, name, encode(name, entry))
+        await self._do(self._add_entries, list(ledger.entries))
         wanted: dict[str, set[int]] = {id: set() for id in ledger.writers}
         for number in range(len(ledger.islands)) if islands is None else islands:
             for span in ledger.islands[number].spans:
                 wanted[span.writer].update(span.segments)
-        turns, errors = asyncio.Semaphore(_LOGS_AT_ONCE), list[BaseException]()
+        errors: list[BaseException] = []
 
         async def copy(id: str, numbers: set[int]) -> None:
-            async with turns:
+            async with self._fetching[id], self._turns:
                 if islands is None and ledger.writers[id].owns:
                     numbers.update(range(await inner.length(id)))
                 for folder in {self._folder, *beside} if numbers else ():
@@ -141,7 +150,7 @@ class Mirror(Store):
                     if all(isinstance(value, BaseException) for value in values):
                         return
 
-        copies = (copy(id, numbers) for id, numbers in wanted.items())
+        copies = (copy(id, numbers) for id, numbers in wanted.items() if numbers or islands is None)
         failed = filter(None, await asyncio.gather(*copies, return_exceptions=True))
         for error in (*failed, *errors):
             raise error
@@ -198,6 +207,11 @@ class Mirror(Store):
 
     def _length(self, series: str) -> int:
         return len(self._ledger()) if series == LEDGER else self._log(series).length()
+
+    def _add_entries(self, entries: list[Entry]) -> None:
+        for number, entry in enumerate(entries):
+            name = Name(LEDGER, number)
+            self._add(name, encode(name, entry))
 
     def _add(self, name: Name, value: bytes) -> None:
         if name.series != LEDGER:

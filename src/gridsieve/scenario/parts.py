@@ -1,10 +1,22 @@
 """A scenario cut into one for each island. Islands share nothing, so each can run by itself."""
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from gridsieve.scenario.model import Event, Scenario, Series
+
+
+class Split(NamedTuple):
+    """Both are by island. Making them takes a pass over every event of the fleet."""
+
+    scenarios: list[Scenario]
+    event_numbers: list[list[int]]
+
+    @classmethod
+    def of(cls, scenario: Scenario) -> "Split":
+        return cls(split(scenario), event_numbers(scenario))
 
 
 def split(scenario: Scenario) -> list[Scenario]:

@@ -17,6 +17,7 @@ from processes import alive, is_judge
 
 from gridsieve.engine.live.part import Part
 from gridsieve.records import log
+from gridsieve.scenario.parts import Split
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
@@ -36,7 +37,7 @@ def part_of(model, folder: Path, hosts: int = 1, **more) -> Part:
     """Of a cell that has all the islands."""
     islands, names = list(range(len(model.islands))), NAMES[:hosts]
     crew = {"names": names, "addresses": names, "capacities": [1] * hosts}
-    return Part(model, folder, islands, "0" * 16, key, **crew | more)
+    return Part(model, Split.of(model), folder, islands, "0" * 16, key, **crew | more)
 
 
 def key(purpose: str) -> bytes:

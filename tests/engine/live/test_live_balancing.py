@@ -58,7 +58,8 @@ def test_only_a_host_that_stays_behind_is_dealt_again(host, monkeypatch, behind,
     for second, is_behind in enumerate(behind):
         with monkeypatch.context() as patch:
             patch.setattr(time, "monotonic", float(second).__float__)
-            patch.setattr(balancing, "idle_s", {core: second * core / 10 for core in known}.copy)
+            idle = {core: second * core / 10 for core in known}
+            patch.setattr(balancing, "idle_s", lambda _, idle=idle: idle)
             host[0].look(bool(is_behind))
     assert host[1].deals == deals
 

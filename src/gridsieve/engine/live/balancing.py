@@ -24,6 +24,7 @@ class Balancer:
     def __init__(
         self, clock: SharedClock, pages: StatusPages, dealt: list[int], plants: dict[int, list[int]]
     ) -> None:
+        self.runs_nicely = os.nice(0) > 0  # the controllers
         self._clock, self._pages, self._plants = clock, pages, plants
         self._controllers = len(dealt)
         self._shares = {core: 1.0 for core, _ in groupby(dealt)}
@@ -35,7 +36,7 @@ class Balancer:
         if not is_behind:
             self._looked = None
         elif before is None or now - before[0] >= _SHORTEST_S:
-            self._looked = now, (after := idle_s())
+            self._looked = now, (after := idle_s(self.runs_nicely))
             if before is not None and before[1].keys() & after.keys() >= self._shares.keys():
                 then, idled = before
                 self.shift({at: (after[at] - idled[at]) / (now - then) for at in self._shares})
@@ -59,7 +60,7 @@ class Balancer:
         self._clock.count_deal()
 
 
-def idle_s() -> dict[int, float]:
-    """By core. Work of a low priority, such as the judge's, counts too."""
+def idle_s(runs_nicely: bool) -> dict[int, float]:
+    """By core. Work of a low priority counts too, unless the controllers' is such work."""
     every = enumerate(psutil.cpu_times(percpu=True))
-    return {core: own.idle + own.iowait + own.nice * (os.nice(0) <= 0) for core, own in every}
+    return {core: own.idle + own.iowait + (0 if runs_nicely else own.nice) for core, own in every}

@@ -15,6 +15,7 @@ from msgspec.structs import asdict
 
 from gridsieve import plugins
 from gridsieve import scenario as scenarios
+from gridsieve.engine.cluster.loop import Job
 from gridsieve.engine.live import restoring
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.crew import Crew, muster
@@ -57,6 +58,7 @@ class Cell(PartThread):
         self._rounds = 0  # that count
         self._has_failed = False  # the run
         self._is_over = False  # else its islands are to go on in another epoch
+        self._fetching: Job[str | None] | None = None
 
     def _restore(self) -> restoring.Restored:
         """Islands that cannot go on are given up, so that the others get their verdict."""
@@ -90,9 +92,6 @@ class Cell(PartThread):
         copies = 1 if self._seat.alone else _COPIES
         if self._dispatcher.has_rounds() and not self._has_room(part, epochs, first, copies):
             return
-        self._fetching = self._seat.logs.fetch(
-            [at for at, duty in self.duties.items() if duty.base]
-        )
         self._crew = Crew(host, part, Charter(epochs, list(crew), first))
         exits.callback(self._crew.close)
         self._dispatcher.forward = self._crew.post
@@ -152,9 +151,17 @@ class Cell(PartThread):
         if (late := startup.start()) > first:
             recorder.add(LateStart(first, late))
         host.started(startup.slowdown)
+        self._fetch_past()
         (announcing := Thread(target=self._announce)).start()
         exits.callback(announcing.join)
         self._supervise(group, startup)
+
+    def _fetch_past(self) -> Job[str | None]:
+        """The judge needs the earlier epochs' logs. No start waits behind them, as they grow."""
+        if self._fetching is None:
+            earlier = [number for number, duty in self.duties.items() if duty.base]
+            self._fetching = self._seat.logs.fetch(earlier)
+        return self._fetching
 
     def _supervise(self, group: ProcessGroup, startup: Startup) -> None:
         host, part = self._host, self._part
@@ -172,6 +179,8 @@ class Cell(PartThread):
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
             self._crew.follow(group.clock)
+            if host.needs_room():
+                group.give_way()
             if supervision.tick():
                 self._cut(supervision.rounds)
             startup.advise(supervision.rounds)
@@ -216,8 +225,9 @@ class Cell(PartThread):
     def _finish(self, end: End) -> None:
         """An island cannot end before it has passed over every order, even the last-minute ones."""
         last = self._send(self._recorder.close(self._rounds, end), "running")
-        self._until(lambda: self._seat.confirmed > last and self._fetching.is_done())
-        self._fetching.result()
+        fetching = self._fetch_past()
+        self._until(lambda: self._seat.confirmed > last and fetching.is_done())
+        fetching.result()
         outcomes, reported = self._host.judge.outcomes(self._part.islands), None
         while owned := self._owned():
             self._check()

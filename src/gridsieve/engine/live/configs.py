@@ -9,7 +9,6 @@ from functools import partial
 from msgspec.structs import replace
 from nacl.secret import SecretBox
 
-from gridsieve import scenario as scenarios
 from gridsieve.commission import keying
 from gridsieve.engine.live.layout import (
     Placement,
@@ -48,7 +47,7 @@ class Configs:
         self._layout = part.layout
         self._ports = ports
         self._left_off = left_off or {}
-        self._islands = scenarios.split(part.scenario)
+        self._islands = part.split.scenarios
         self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
@@ -57,7 +56,7 @@ class Configs:
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
         self.key_seed, warm_up = part.key(key_seed.PURPOSE), part.key("warm-up keys")
-        events = scenarios.event_numbers(part.scenario)
+        events = part.split.event_numbers
         self._kits = {
             number: outfit.kits(self._islands[number], self.key_seed, events[number])
             for number in sorted(here)

@@ -10,7 +10,6 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from gridsieve import plugins
-from gridsieve import scenario as scenarios
 from gridsieve.engine.live import pacing
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.status import CALM_COST, MEAN_COST, REAL_COST, StatusPages
@@ -46,7 +45,7 @@ class Costs:
             with helper, suppress(InputError, SimulatorError):  # only real rounds can fail a policy
                 costs = [
                     helper.call(_simulated_costs, island, timeout_s=part.wait_s)
-                    for island in scenarios.split(part.scenario)
+                    for island in part.split.scenarios
                 ]
                 found = [costs[island][place] for island, place in part.own_nodes().values()]
         return self._slowdown(found)

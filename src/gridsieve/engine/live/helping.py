@@ -126,6 +126,8 @@ class Share(PartThread):
             self._obey(configs, group)
             group.clock.pause(absences.stop_time(group.clock))
             self._reached = supervision.rounds
+            if self._host.needs_room():
+                group.give_way()
             if supervision.tick():
                 self._rounds = supervision.rounds
                 self._deliver(recorder.cut(self._rounds)[0])

@@ -12,6 +12,7 @@ from gridsieve.engine.live.news import listed
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Detached
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.parts import Split
 from gridsieve.system.errands import Errands
 
 
@@ -24,6 +25,7 @@ class RigTimes:
 @dataclass
 class Host:
     scenario: Scenario  # as it was before round 0
+    split: Split
     seat: Seat
     slowdown: float | None
     progress: Detached
@@ -35,11 +37,16 @@ class Host:
     errands: Errands = field(default_factory=Errands)  # for the thread that has called the run
     started: Callable[[float], None] = lambda slowdown: None  # a cell's first round is to come
     out_of_reach: set[str] = field(default_factory=set)  # writers that can be no helpers of its own
+    is_overloaded: bool = False  # by the ledger, which has given it more than its capacity
 
     @property
     def is_replaceable(self) -> bool:
         """Whether the run can go on without this machine."""
         return self.seat.resumes or not self.seat.alone
+
+    def needs_room(self) -> bool:
+        """Whether controllers that fill its cores could keep it from a takeover, or from saving."""
+        return self.is_overloaded and self.is_replaceable
 
     @property
     def label(self) -> str:
@@ -55,6 +62,7 @@ class Host:
         writers = [seat.ledger.writers[writer] for writer in crew]
         return Part(
             self.scenario,
+            self.split,
             seat.folder,
             islands,
             seat.run,
