@@ -86,6 +86,8 @@ These are the unsafe runs among 2,000 new seeds from 150000000, put to the same 
 | `unseen` or `step`, which only an all-knowing controller could have saved | 55 | 49 | 423 |
 | no cause | **24** | 44 | 391 |
 
+Of those 195 runs, one has 19 of the 24 rounds that were beyond saving and had no cause. Its voltages span 0.935 to 1.04, so it is lost only if both limits are taken together. The four others have one or two such rounds.
+
 That `unseen` still let the mean be 0.01 off in the load flow, however far off it really was. At a droop of 0.05 that is a fifth of a rating. Now the mean must really be within 0.01, or the cell be outside at nominal, which took the cause from five more runs.
 
 So 87 of those seeds fail, or 4.4%. Grouped by the events in force and the clause that broke:
