@@ -4,6 +4,7 @@ from gridsieve import commission, plugins, scenario
 from gridsieve.attacks import Malware
 from gridsieve.commission import keying
 from gridsieve.control.controller import Controller
+from gridsieve.control.wire.frame import Frame
 from gridsieve.control.wire.packet import decode_packet
 from gridsieve.control.wire.seal import unseal
 from gridsieve.faults.weather import NO_LIE
@@ -26,7 +27,8 @@ def island_with(*events, controllers=6, degree=3, policy="screened", seed=1, f=1
 
 
 class Bench:
-    def __init__(self, setting):
+    def __init__(self, setting, rests=False):
+        """Unless it ``rests``, each link carries a datagram in each round, as a user's would."""
         (island,) = setting.islands
         self.plant = Plant(setting, island)
         policy = plugins.policy(setting)
@@ -36,11 +38,13 @@ class Bench:
                 commission.sites(setting, island), keying.keys(b"bench", island), strict=True
             )
         ]
+        for controller in self.controllers:
+            controller.links.rest.is_possible &= rests
         self.malware = [Malware(setting, island, each) for each in self.controllers]
         self.liar = self.controllers[LIAR]
         self.inboxes = [[] for _ in self.controllers]
         self.round = 0
-        self.true = []  # what the liar's controller meant to send in the latest round, by slot
+        self.true = []  # the liar's controller's latest datagrams by slot, or their drafts
         self.sent = []  # what left instead: slot, datagram, event
         self.verdicts = {}  # each (observer, subject, verdict) so far, and its first round
 
@@ -54,11 +58,15 @@ class Bench:
             output = controller.step(round, malware.sense(round, sample), heard)
             sent, setpoint = malware.intercept(round, sample, inboxes[index], output)
             if sent is None:
-                sent = [(slot, each, NO_LIE) for slot, each in enumerate(output.datagrams)]
+                sent = [(slot, each, NO_LIE) for slot, each in enumerate(output.datagrams) if each]
             for slot, datagram, _ in sent:
                 self.inboxes[controller.site.neighbors[slot]].append(datagram)
             if index == LIAR:
-                self.true, self.sent, self.sample = output.datagrams, sent, sample
+                self.sent, self.sample = sent, sample
+                self.true = [
+                    each or controller.links.draft(slot, Frame())
+                    for slot, each in enumerate(output.datagrams)
+                ]
             self.plant.setpoints[index] = setpoint
             changes = list(output.changes)
             while output.commit is not None:

@@ -111,7 +111,8 @@ def test_a_forgery_is_isolated_at_once_with_noise_or_without(options):
     sent = {lie.est_voltage for _ in bench.rounds(20, 60) for _, lie in bench.pairs()}
     assert max(abs(voltage - 1.03) for voltage in sent) <= options["noise"]
     assert (len(sent) > 1) == (options["noise"] > 0)
-    assert [bench.verdicts[other, LIAR, "hijacked"] for other in (1, 2, 3)] == [21] * 3
+    first_lie = 22 if options["lull"] else 20
+    assert [bench.verdicts[other, LIAR, "hijacked"] for other in (1, 2, 3)] == [first_lie + 1] * 3
     assert bench.slandered() == []
 
 
@@ -300,6 +301,22 @@ def test_liars_fall_silent_by_the_clock():
     bench = byzantine(second={"talk": False}, switch="clock", period=10, duty=0.3)
     talking = [round for round in bench.rounds(60, 80) if bench.sent]
     assert talking == [60, 61, 62, 70, 71, 72]
+
+
+def test_a_liar_that_lulls_sends_only_on_a_beat_and_lets_its_neighbors_rest():
+    options = {"first": {"est_share": 0.03, "lull": True}}
+    bench = Bench(island_with({"attack": "byzantine", "at": 200, "options": options}), rests=True)
+    told = {round: bench.packets() for round in bench.rounds(201, 210) if bench.sent}
+    assert list(told) == [202, 205, 208]
+    assert {(one.lease, one.has_news) for each in told.values() for one in each} == {(1, False)}
+
+
+@pytest.mark.parametrize(("attack", "rounds"), [("spoof", 10), ("offset", 30)])
+def test_on_a_link_at_rest_only_what_an_attack_has_changed_leaves(attack, rounds):
+    bench = Bench(island_with({"attack": attack, "at": 200, "share": 0.001}), rests=True)
+    assert (
+        sum(any(slot == 0 for slot, _, _ in bench.sent) for _ in bench.rounds(300, 330)) == rounds
+    )
 
 
 def test_liars_switch_on_the_motion_of_their_own_share():

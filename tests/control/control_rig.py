@@ -15,6 +15,7 @@ from gridsieve.control.output import STATUSES
 from gridsieve.control.readings.reading import sign_reading
 from gridsieve.control.screened import Screened
 from gridsieve.control.trust.records import Record
+from gridsieve.control.wire.frame import Frame
 from gridsieve.control.wire.packet import decode_packet, encode_packet
 from gridsieve.control.wire.seal import TAG_BYTES, seal, share_verifications
 from gridsieve.plant import Plant
@@ -197,9 +198,12 @@ class Rig:
         for slot, datagram in enumerate(controller.step(round, sample, inbox).datagrams):
             link = name + NAMES[node.site.neighbors[slot]]
             if link in self.malware:
+                datagram = datagram or controller.links.draft(slot, Frame())
                 packet = decode_packet(datagram[:-TAG_BYTES], self.grid)
                 body = self.malware[link](packet) or encode_packet(packet)
                 datagram = seal(controller.keyring.links[slot], body)
+            if not datagram:
+                continue
             self.sent[link] = datagram
             for delay in self.delays.get(link, lambda: [0])():
                 self.mail[link[1], self.round + 1 + delay].append(datagram)
@@ -208,6 +212,11 @@ class Rig:
         for change in node.sync(round):
             if change.verdict not in ("left_out", "counted"):
                 self.changes.append((name, change))
+
+    def is_sent(self, link):
+        """Whether its controller had a datagram for the link in the last round."""
+        node = self[link[0]]
+        return node.output.frames[node.site.neighbors.index(NAMES.index(link[1]))].size() > 0
 
     def packet(self, link):
         return decode_packet(self.sent[link][:-TAG_BYTES], self.grid)

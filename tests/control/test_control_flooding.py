@@ -94,7 +94,8 @@ def test_lean_rounds_make_no_reading_later_than_the_slowest_links_do(delay):
 
 def test_at_rest_a_link_carries_each_reading_once():
     rig = Rig(5, chain(5)).run(200)
-    carried = [one.signed for _ in rig.each(160) for one in rig.packet("cd").readings]
+    left = (rig.packet("cd") for _ in rig.each(160) if rig.is_sent("cd"))
+    carried = [one.signed for packet in left for one in packet.readings]
     assert len(carried) == len(set(carried)) == 6  # two heartbeats each of a, b and c
 
 
@@ -199,7 +200,11 @@ def dates_signed(rig, rounds):
 
 def age_at_renewal(last, grid, voltage, share):
     dates = range(last.date, last.date + HEARTBEAT_ROUNDS)
-    due = (d for d in dates if is_news(last, grid, d, voltage, share) or is_on_beat(last, grid, d))
+    due = (
+        d
+        for d in dates
+        if is_news(last, grid, d, voltage, share) or is_on_beat(grid, last.origin, last.date, d)
+    )
     return next(due, dates.stop) - last.date
 
 

@@ -1,5 +1,7 @@
 """Small scenarios and virtual runs for the runtime's tests."""
 
+from pathlib import Path
+
 import pyarrow.parquet as pq
 from nacl.signing import VerifyKey
 
@@ -10,6 +12,7 @@ from gridsieve.records.info import PublicKeys
 
 A, B, C, D, E = (f"isle/{name}" for name in "abcde")
 HIJACK = {"at": 100, "do": "hijack", "nodes": [B], "attack": "constant", "share": 0.0}
+RESTLESS = f"{Path(__file__).with_name('restless.py')}:Restless"
 
 
 def five(*events, rounds=220, **keys):

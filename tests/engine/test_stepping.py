@@ -5,6 +5,7 @@ import sys
 
 import gymnasium.utils.env_checker
 import pytest
+from runtime_rigs import RESTLESS
 
 import gridsieve
 from gridsieve import InputError, SimulatorError
@@ -26,7 +27,9 @@ def played(actions, scenario=SCENARIO, **options):
 @pytest.mark.parametrize("agents", [[], ["isle/3"], {"isle/3": "detector"}], ids=str)
 def test_without_actions_it_is_the_virtual_run(agents):
     _, stepped = played(lambda _: {}, agents=agents)
-    whole = gridsieve.run(SCENARIO, engine="virtual")
+    is_users = agents == {"isle/3": "detector"}  # so it gets a message in each round
+    control = {"policy": RESTLESS if is_users else "screened"}
+    whole = gridsieve.run(SCENARIO | {"control": control}, engine="virtual")
     for table in ("rounds", "plant", "verdicts"):
         assert stepped.frame(table).equals(whole.frame(table)), table
     untested = (

@@ -16,7 +16,7 @@ import psutil
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
-from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
+from runtime_rigs import HIJACK, RESTLESS, A, B, C, five, fleet, rows, run
 
 import gridsieve
 from gridsieve import scenario
@@ -348,13 +348,20 @@ def test_a_spike_that_leaves_a_neighbor_unheard_is_on_record(tmp_path, spike_ms,
             newest[round + 1] = max(newest[round + 1], sent)
 
     network = {"spike_rate": 0.04, "spike_rounds": 8, "spike_ms": spike_ms}
-    out = run(five(rounds=600, network=network), tmp_path, tap=tap)
+    out = run(five(rounds=600, network=network, control={"policy": RESTLESS}), tmp_path, tap=tap)
     spans = [(row["round"], row["until"] or 601) for row in rows(out, "faults", node=A, peer=B)]
     unheard = {now for now, sent in enumerate(itertools.accumulate(newest, max)) if now - sent > 10}
     lasting = {now for now in unheard if now - 1 in unheard}  # a gap of just 10 rounds is no fault
     assert (bool(spans), bool(lasting)) == (some, some)
     assert {row["kind"] for row in rows(out, "faults")} <= {"long_spike"}
     assert all(any(first <= now <= until for first, until in spans) for now in lasting)
+
+
+def test_a_spike_that_is_no_fault_makes_no_neighbor_at_rest_stale(tmp_path):
+    network = {"spike_rate": 0.01, "spike_rounds": 10, "spike_ms": 90}
+    out = run(five(rounds=600, network=network), tmp_path)
+    assert not rows(out, "faults")
+    assert {row["verdict"] for row in rows(out, "verdicts") if row["round"] > 100} <= {"trusted"}
 
 
 def test_where_segments_end_has_no_effect_on_the_tables(tmp_path, monkeypatch):

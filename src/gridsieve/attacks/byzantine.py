@@ -70,9 +70,9 @@ class Byzantine(Disguised):
         tactic, talks = self.tactic, True
         self.signer.swap(packet, slot % 2)
         if self.strategy.puppets or self.site.neighbors[slot] not in self.accomplices:
-            talks = tactic.talk
+            talks = tactic.talk and not (tactic.lull and self.lulls(packet))
             self.deceive(slot, packet)
-        if self.round == self.began_at and not (tactic.talk and tactic.sign):
+        if self.round == self.began_at and (tactic.lull or not (tactic.talk and tactic.sign)):
             # An empty datagram tells its receiver nothing, and the records that the attack began.
             return [b"", *[self.seal(slot, packet)] * talks]
         return None if talks else []

@@ -1,12 +1,13 @@
 """Lies that come with their working: whoever redoes the sender's update gets the same bits."""
 
+from math import nan
 from typing import ClassVar, Final, final
 
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.attacks.attack import Attack, Pair
 from gridsieve.control.message import JOINING, Message
-from gridsieve.control.params import GATE_LIFE_ROUNDS, LARGEST, clip
+from gridsieve.control.params import BEAT_ROUNDS, GATE_LIFE_ROUNDS, LARGEST, clip
 from gridsieve.control.policy import Policy
 from gridsieve.control.trust import gate
 from gridsieve.control.trust.screen import estimates_of
@@ -31,7 +32,7 @@ class Disguised(Attack):
         """
         message = packet.message
         voltage, share = bounded(estimates[0]), bounded(estimates[1])
-        message.flags, message.steering = 0, False
+        message.flags, message.steering, message.beat_estimates = 0, False, nan
         message.gate_stamp = message.gate_stamp or gate.stamp_of(message.round, 0)
         message.voltage = bounded(2 * readings[0]) / 2  # so that their sum is bounded too
         message.share = bounded(2 * readings[1]) / 2
@@ -42,6 +43,15 @@ class Disguised(Attack):
         if policy.screens() and estimates_of(message, policy) != told:
             told = _work_toward(packet, policy, told)
         message.est_voltage, message.est_share = told
+
+    def lulls(self, packet: Packet) -> bool:
+        """Pose as a node at rest, and say whether that skips this round.
+
+        No two of its messages then follow each other. Its lease keeps the neighbor from sending.
+        """
+        packet.lease, packet.has_news = 1, False
+        lying_rounds = 1 + (self.round - self.event.at) // self.event.every
+        return lying_rounds % BEAT_ROUNDS != 0
 
     def heard(self, slot: int) -> Message | None:
         """A neighbor's newest message, if it is recent and has estimates."""

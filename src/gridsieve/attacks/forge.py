@@ -17,13 +17,15 @@ class Forge(Disguised):
     Option ``readings``: ``matching`` and ``unchecked`` move its own readings to the forged value,
     and ``true`` leaves them alone, so that physics finds nothing. With ``echo`` at ``false`` it
     makes up a gate that lets anything through. ``noise`` is the most that it adds to the value or
-    takes from it, afresh in each round; by default none.
+    takes from it, afresh in each round; by default none. With ``lull`` it poses as a
+    node at rest.
     """
 
     variants: ClassVar[Variants] = {
         "readings": ("matching", "unchecked", "true"),
         "echo": ("true", "false"),
         "noise": (0.0, 1e-6, 1e-3),
+        "lull": (False, True),
     }
 
     def start(self) -> None:
@@ -46,7 +48,9 @@ class Forge(Disguised):
             self.shown = self.forged(*self.shown)
             self.signer.offer(self.shown)
 
-    def tamper(self, slot: int, packet: Packet) -> None:
+    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
+        if self.options.get("lull") and self.lulls(packet):
+            return []
         if self.signer:
             self.signer.swap(packet)
         self.tell(slot, packet, self.estimates, self.shown)
@@ -54,3 +58,4 @@ class Forge(Disguised):
         packet.echo_gate, packet.echo_stamp = theirs.gate, theirs.gate_stamp or 1
         if self.options.get("echo") == "false":
             packet.echo_gate = _OPEN_GATE
+        return None

@@ -33,6 +33,7 @@ class Tactic(Struct, forbid_unknown_fields=True):
     contacts: Literal["true", "hide", "feign"] = "true"  # they sign all as closed, or as open
     isolate: bool = False  # they sign isolation records against their honest neighbors
     talk: bool = True  # False: they send nothing
+    lull: bool = False  # they send only on a beat, whatever is new, and let every link rest
     sign: bool = True  # False: they sign no readings
 
 

@@ -49,8 +49,8 @@ class Shadow:
 
     def packet(self, slot: int) -> Packet:
         """What it has for a neighbor in this round."""
-        body = self._datagrams[slot][:-TAG_BYTES]
-        return decode_packet(body, self.controller.site.grid, self._spare)
+        datagram = self._datagrams[slot] or self.controller.links.draft(slot, self._spare)
+        return decode_packet(datagram[:-TAG_BYTES], self.controller.site.grid, self._spare)
 
     def _take_keys(self, round: int) -> None:
         real, shadow = self._attack.controller, self.controller

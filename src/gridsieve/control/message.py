@@ -6,13 +6,14 @@ whatever was lost before it.
 """
 
 from collections.abc import Callable, Iterator
+from math import nan
 from sys import getrefcount
 from typing import Any, Final, final
 
 from librt.vecs import extend, vec
 from mypy_extensions import i64
 
-from gridsieve.control.params import NEVER
+from gridsieve.control.params import BEAT_ROUNDS, NEVER
 
 JOINING: Final = 1  # the sender has not caught up, and its estimates are zero
 SENSOR_FAULT: Final = 2  # the sender's own readings have lately contradicted each other
@@ -59,6 +60,7 @@ class Message:
         # ... and what went into it.
         self.last_voltage = 0.0
         self.last_share = 0.0
+        self.beat_estimates = nan  # the sum of both in its last beat's message, if links may rest
         self.input_voltage = 0.0
         self.input_share = 0.0
         self.aim_share = 0.0  # neighbors pull the share only toward this
@@ -98,6 +100,10 @@ class Message:
             and self.incarnation == earlier.incarnation
             and not (self.flags | earlier.flags) & JOINING
         )
+
+    def beat(self, earlier: i64 = 0) -> i64:
+        """The number of the sender's latest beat, as of this message or so many before it."""
+        return (self.serial - earlier + self.sender) // BEAT_ROUNDS
 
     def clear_working(self) -> None:
         """Zero what a round's steps may leave unset, or read before they set it."""

@@ -122,10 +122,20 @@ STALE_ROUNDS: Final = HOLD_ROUNDS - SPARE_ROUNDS
 """The oldest message in use."""
 GRACE_ROUNDS: Final = STALE_ROUNDS - TIMELY_ROUNDS
 """A neighbor stays in use for this long after it was last timely."""
+LEASE_ROUNDS: Final = TIMELY_ROUNDS - 1
+"""A link rests only while its receiver holds a message that is younger, and so stays timely."""
+BEAT_ROUNDS: Final = LEASE_ROUNDS // 3
+"""Between the datagrams of a link at rest, so that a lease outlasts the loss of two."""
+STILL_VOLTAGE: Final = 2.0 * WANDER_VOLTAGE
+"""The most that a voltage estimate moves between two beats, and is no news."""
+STILL_SHARE: Final = 2.0 * UNEASED_SHARE
+"""The same for the share."""
 LONGEST_STRIDE: Final = 4
 """Between the full rounds of a node that is short of time. It still checks more than is signed."""
 RESEND_ROUNDS: Final = 3
 """Without a receipt, before readings are sent again: there, back, and one to spare."""
+RESEND_AT_REST_ROUNDS: Final = RESEND_ROUNDS + BEAT_ROUNDS - 1
+"""The same if the receipt may wait for a beat."""
 READING_LIFE_ROUNDS: Final = HEARTBEAT_ROUNDS + FLOOD_ROUNDS
 """A reading counts for this long, and so does a doubt that it caused."""
 DOUBT_ROUNDS: Final = RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS - TIMELY_ROUNDS

@@ -239,6 +239,15 @@ class Grid:
         rows, start = self.link_rows, node * self.link_row_bytes
         return any(rows[start + 1 + at] == other for at in range(i64(rows[start])))
 
+    def hops_across(self, node: i64) -> i64:
+        """The links between this node and the furthest that it can reach."""
+        reached, front = {int(node)}, {int(node)}
+        hops: i64 = 0
+        while front := {far for near in front for far in self.links[near]} - reached:
+            reached |= front
+            hops += 1
+        return hops
+
     def make(self, node: i64) -> Make:
         only = self._only_make
         return self._makes[node] if only is None else only

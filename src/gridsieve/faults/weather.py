@@ -217,7 +217,7 @@ class Weather:
         """The same, but a datagram that simply passes stays in its frame. Any other is cleared."""
         fate = self._take_fate(slot)
         if fate:
-            if not fate & _LOST:
+            if frame.size() and not fate & _LOST:
                 self._dispatch(fate, slot, frame.dump(), NO_LIE)
             frame.clear()
 

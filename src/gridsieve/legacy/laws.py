@@ -4,7 +4,7 @@ Law 1 had other bytes altogether, and is in ``format1``.
 """
 
 from collections.abc import Callable
-from math import inf, nan
+from math import inf, isnan, nan
 from typing import NamedTuple
 
 from gridsieve.control.law.consensus import average, pull
@@ -59,7 +59,8 @@ def _share_error(message: Message) -> float:
 
 
 def _has_flags_after_3(packet: Packet) -> bool:
-    return any(each.opened for each in packet.readings)
+    rests = packet.lease > 0 or packet.has_news or not isnan(packet.message.beat_estimates)
+    return rests or any(each.opened for each in packet.readings)
 
 
 def _has_flags_after_2(packet: Packet) -> bool:

@@ -97,6 +97,7 @@ def test_the_search_draws_each_attack_a_man_in_the_middle_and_duty_cycles():
     assert {events[0].attack or events[0].do for events in drawn} == {*ATTACKS, "intercept"}
     tactics = [events[0].options.get("first", {}) for events in drawn]
     assert {tactic.get("contacts") for tactic in tactics} == {None, "hide", "feign"}
+    assert {tactic.get("lull") for tactic in tactics} == {None, True}
     assert {events[0].shape for events in drawn} == {None, *SHAPES}
     assert {events[0].do for events in drawn if events[1:]} == {"hijack", "intercept"}
 

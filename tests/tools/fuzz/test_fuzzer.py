@@ -238,6 +238,11 @@ def test_files_are_counted_by_kind_and_an_incident_with_a_cause_is_no_failure(sh
     assert "no such file" in shell("fuzz", "none.toml", expect=2).stderr
 
 
+def test_some_liars_pose_as_nodes_at_rest(many):
+    lulling = [event for case in many for event in case.events if "lull" in str(event.options)]
+    assert {event.attack for event in lulling} == {"byzantine", "forge"}
+
+
 def test_the_wide_draw_reaches_what_the_usual_one_does_not():
     def reached(cases):
         islands = [case.islands[0] for case in cases]

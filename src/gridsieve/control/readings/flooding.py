@@ -15,11 +15,13 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.params import (
+    BEAT_ROUNDS,
     CHECKS_PER_ROUND,
     FLOOD_ROUNDS,
     HEARTBEAT_ROUNDS,
     NEVER,
     READING_LIFE_ROUNDS,
+    RESEND_AT_REST_ROUNDS,
     RESEND_ROUNDS,
     TURNS_AHEAD,
 )
@@ -39,6 +41,7 @@ from gridsieve.control.readings.reading import (
     copy_row,
     doubts_in,
     in_turn,
+    is_heartbeat,
     is_news,
     is_on_beat,
     opened_in,
@@ -94,11 +97,12 @@ class Origin:
 class Receipts:
     """How far the logs have got over one link."""
 
-    def __init__(self, incarnation: i64, size: i64) -> None:
+    def __init__(self, incarnation: i64, size: i64, pressing: i64) -> None:
         self.incarnation = incarnation  # the neighbor's
         self.received: i64 = 0  # of its log
         self.acknowledged: i64 = 0  # of this node's log
         self.sent: i64 = 0
+        self.pressing = pressing  # the link must not rest until it is acknowledged so far
         self.drained = True  # the last datagram reached the end of the log
         self.progress_at: i64 = 0
         self.news = NodeQueue(size)  # origins with a reading that this link has yet to carry
@@ -119,6 +123,7 @@ class Flooding:
         self.mine: Reading | None = None  # this node's own, that stands
         self.forgeries: list[tuple[int, Reading]] = []  # with each relay's slot; to be taken away
         self.frozen = False  # its disk forbids this node to move
+        self.is_hurried = False  # readings wait for a full round here, and so not for a beat too
         self._site = site
         self._incarnation = incarnation
         self._keyring = keyring
@@ -128,7 +133,7 @@ class Flooding:
         self._origins = [Origin(index) for index in range(size)]
         self._rows = vec[float]([0.0] * (3 * READING_WORDS * size))  # the last are second readings
         self._signed = Frame(WORD_BYTES * READING_WORDS)  # the one that is being checked
-        self._receipts = [Receipts(0, size) for _ in site.neighbors]
+        self._receipts = [Receipts(0, size, 0) for _ in site.neighbors]
         self._neighbors = vec[i64](site.neighbors)
         self._queue = NodeQueue(size)  # for a check
         self._datagrams: i64 = 0  # that it has filled
@@ -146,6 +151,8 @@ class Flooding:
         spread = min(site.grid.patience_rounds, site.grid.turn_rounds)
         self._signs_from = spread - site.index * spread // site.grid.size
         self._borrows_from = 2 * spread
+        # A heartbeat of up to this age still crosses the island in time, at a beat for each link.
+        self._idle_age = FLOOD_ROUNDS - BEAT_ROUNDS * site.grid.hops_across(site.index)
 
     def has_heard(self, node: i64) -> bool:
         return self._origins[node].turn != _NO_TURN
@@ -230,7 +237,7 @@ class Flooding:
         if last is not None and not (
             news
             or date - last.date >= HEARTBEAT_ROUNDS
-            or (not self._restless and is_on_beat(last, grid, date))
+            or (not self._restless and is_on_beat(grid, me, last.date, date))
             or last.date < self._doubts.summoned_at
             or (round - self._even_at > FLOOD_ROUNDS and grid.turn(me, date) > self._spent_turn)
             or opened != last.opened
@@ -259,13 +266,22 @@ class Flooding:
             self._board.post(me, date, voltage, share, 0, voltage, share)  # unsigned, for now
             self._board.post_contacts(me, opened)
 
+    def acknowledge(self, slot: i64, packet: Packet) -> None:
+        link = self._receipts[slot]
+        packet.echo, packet.received = link.incarnation, link.received
+
     def fill(self, round: i64, slot: i64, packet: Packet, frame: Frame) -> None:
         """Put in the receipt, and what the log has gained since the neighbor was last sent any."""
         link = self._receipts[slot]
-        overdue = link.drained and round - link.progress_at >= RESEND_ROUNDS
+        may_rest = packet.lease > 0 and link.acknowledged >= link.pressing
+        patience: i64 = RESEND_AT_REST_ROUNDS if may_rest else RESEND_ROUNDS
+        overdue = link.drained and round - link.progress_at >= patience
+        if overdue and link.acknowledged < link.sent:
+            link.pressing = max(link.pressing, link.sent)  # a loss has used up their time to wait
         if overdue or link.acknowledged >= link.sent:
             link.sent, link.progress_at = link.acknowledged, round
-        packet.echo, packet.received, packet.after = link.incarnation, link.received, link.sent
+        self.acknowledge(slot, packet)
+        packet.after = link.sent
         self._datagrams += 1
         while link.news.count and self._put(self._origins[link.news.first()], slot, packet, frame):
             self._origins[link.news.take()].news_for &= ~(1 << slot)
@@ -283,6 +299,17 @@ class Flooding:
     def is_behind(self, slot: i64) -> bool:
         """Whether the last datagram to this neighbor had no room for all that was due."""
         return not self._receipts[slot].drained
+
+    def is_pressing(self, slot: i64) -> bool:
+        """Whether the neighbor may lack a reading that cannot wait for the beat."""
+        link = self._receipts[slot]
+        return link.acknowledged < link.pressing or not link.drained
+
+    def is_overdue(self, round: i64, slot: i64) -> bool:
+        """Whether such a reading has had no room, or may have been lost."""
+        link = self._receipts[slot]
+        is_late = link.acknowledged < link.pressing and round - link.progress_at >= RESEND_ROUNDS
+        return is_late or not link.drained
 
     def drops(self) -> i64:
         """What its lines say of their far ends, in case those nodes' own readings are lost."""
@@ -314,7 +341,7 @@ class Flooding:
         return READING_WORDS * (2 * len(self._origins) + origin.index)
 
     def _start_over(self, slot: i64, incarnation: i64) -> None:
-        self._receipts[slot] = Receipts(incarnation, self._site.grid.size)
+        self._receipts[slot] = Receipts(incarnation, self._site.grid.size, self._last_number)
         for origin in self._origins:
             origin.holders &= ~(1 << slot)
             origin.news_for &= ~(1 << slot)
@@ -372,6 +399,9 @@ class Flooding:
         self._doubts.watch_contacts(node, date, opened, doubts)
         if self._doubts.needs_witnesses():
             self._doubts.hear_witness(reading_at(rows, at, grid))
+        follows = _NO_TURN < origin.turn < turn and not origin.two_faced
+        is_idle = follows and is_heartbeat(rows, at, origin.row, grid)
+        can_wait = is_idle and not self.is_hurried and round - date <= self._idle_age
         origin.two_faced = turn == origin.turn
         if origin.two_faced:
             copy_row(rows, at, rows, self._second_row(origin))
@@ -385,6 +415,8 @@ class Flooding:
             self._board.post_contacts(node, opened)
         self._append_to_log(origin)
         for slot in range(i64(len(self._receipts))):
+            if not (can_wait or origin.holders >> slot & 1):
+                self._receipts[slot].pressing = origin.number
             if not origin.news_for >> slot & 1:
                 origin.news_for |= 1 << slot
                 self._receipts[slot].news.add(node)

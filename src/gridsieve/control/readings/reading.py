@@ -17,6 +17,7 @@ from gridsieve.control.params import (
     NEWS_SHARE,
     NEWS_VOLTAGE,
     TURNS_AHEAD,
+    UNSEEN_SHARE,
     clip,
 )
 from gridsieve.control.site import Grid
@@ -165,13 +166,30 @@ def is_news(last: Reading, grid: Grid, date: i64, voltage: float, share: float) 
     return move > 1.0 and move * float(date - last.date) >= float(grid.patience_rounds)
 
 
-def is_on_beat(last: Reading, grid: Grid, date: i64) -> bool:
+def is_on_beat(grid: Grid, origin: i64, last_date: i64, date: i64) -> bool:
     """A heartbeat comes up to the island's patience early, to fall on the node's own beat.
 
     Otherwise all that have reported one step would go on signing in the same round.
     """
-    on_beat = (date + last.origin * HEARTBEAT_ROUNDS // grid.size) % HEARTBEAT_ROUNDS == 0
-    return on_beat and date - last.date > HEARTBEAT_ROUNDS - grid.patience_rounds
+    on_beat = (date + origin * HEARTBEAT_ROUNDS // grid.size) % HEARTBEAT_ROUNDS == 0
+    return on_beat and date - last_date > HEARTBEAT_ROUNDS - grid.patience_rounds
+
+
+def is_heartbeat(words: vec[float], at: i64, last: i64, grid: Grid) -> bool:
+    """Whether a reading only renews its origin's last, which is another row of the same words.
+
+    It is so close to that one that estimates do not part while it reaches some nodes before others.
+    """
+    date, last_date = i64(words[at + DATE]), i64(words[last + DATE])
+    is_due = date - last_date >= HEARTBEAT_ROUNDS
+    return (
+        (is_due or is_on_beat(grid, origin_in(words, at), last_date, date))
+        and abs(words[at + VOLTAGE] - words[last + VOLTAGE]) <= NEWS_VOLTAGE / 2.0
+        and abs(words[at + SHARE] - words[last + SHARE]) <= UNSEEN_SHARE
+        and words[at + DOUBTS] == words[last + DOUBTS] == 0.0
+        and opened_in(words, at) == opened_in(words, last)
+        and (i64(words[at + DROPS]) ^ i64(words[last + DROPS])) & FROZEN == 0
+    )
 
 
 def sign_reading(

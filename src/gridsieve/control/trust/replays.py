@@ -7,7 +7,8 @@ If it is the receiver's own host that replays, honest neighbors quote just such 
 acts only on a sign that the fault is not its own, and none of these can come from an honest node
 that has heard what all the others heard:
 
-- the message does not fit its own gate, or does not continue from the sender's last;
+- the message does not fit its own gate, or does not continue from the sender's last, or from
+  that of its last beat;
 - it repeats another round's message, which had a noisy sample or was not at rest;
 - another message quotes that very round truly.
 
@@ -23,7 +24,7 @@ message as it starts and ends, and without noise it may repeat itself too. So it
 - a new gate that is not the one that its figures give.
 """
 
-from math import nan
+from math import isnan, nan
 from typing import Final, final
 
 from librt.vecs import vec
@@ -50,17 +51,23 @@ class Speaker:
         self._incarnation: i64 = 0
         self._serial: i64 = NEVER
         self._estimates = self._words = self._step = 0.0
+        self._beat: i64 = NEVER  # the last whose message it has heard in that incarnation
+        self._beat_estimates = 0.0
 
     def note(self, message: Message) -> None:
         self._heard[message.sensed_at % _KEPT_ROUNDS] = _words(message)
         if not message.flags & JOINING:
-            self._incarnation, self._serial = message.incarnation, message.serial
             self._estimates = message.est_voltage + message.est_share
+            if message.beat() != message.beat(earlier=1):
+                self._beat, self._beat_estimates = message.beat(), self._estimates
+            elif message.incarnation != self._incarnation:
+                self._beat = NEVER
+            self._incarnation, self._serial = message.incarnation, message.serial
             self._words, self._step = _words(message), _step(message)
 
     def forget(self) -> None:
         """Its last message may have been malware's, from which no honest one continues."""
-        self._serial = NEVER
+        self._serial = self._beat = NEVER
 
     def contradicts_itself(self, message: Message) -> bool:
         return self._breaks_off(message) or (not message.flags and self._repeats(message))
@@ -76,8 +83,12 @@ class Speaker:
         return not message.quote_count and gate.misfits(message) and self._times_heard(message) > 0
 
     def _breaks_off(self, message: Message) -> bool:
-        follows = message.incarnation == self._incarnation and message.serial == self._serial + 1
-        return follows and message.last_voltage + message.last_share != self._estimates
+        if message.incarnation != self._incarnation:
+            return False
+        if message.serial == self._serial + 1:
+            return message.last_voltage + message.last_share != self._estimates
+        follows_beat = message.beat(earlier=1) == self._beat and not isnan(message.beat_estimates)
+        return follows_beat and message.beat_estimates != self._beat_estimates
 
     def _times_heard(self, message: Message) -> i64:
         """Under other dates."""

@@ -1,10 +1,11 @@
 """The wire format: the round's message, and what is meant for one neighbor alone.
 
 A body is a row of little-endian doubles: a fixed head, three for each quote, a plug-in's fields,
-the signed readings, and last any records, with zeros before them up to a whole word. Only this
-module and ``reading`` know the offsets.
+any ``beat_estimates``, the signed readings, and last any records, with zeros before them up to a
+whole word. Only this module and ``reading`` know the offsets.
 """
 
+from math import isnan, nan
 from typing import Final, final
 
 from librt.vecs import vec
@@ -51,6 +52,8 @@ _AT_CEILING: Final = 8
 _STEERING: Final = 16
 _OVERDRAWS: Final = 32
 _EDITED: Final = 64
+_HAS_BEAT: Final = 128
+_HAS_NEWS: Final = 1 << 52  # the last bit of that word, after the counts and the lease
 
 _OUT_OF_RANGE: Final = "a count, round or index is out of range"
 _OUT_OF_BOUNDS: Final = "a value is not a number, or out of all bounds"
@@ -66,6 +69,9 @@ class Packet:
         # The receipt: the sender has all of this incarnation's log of readings, up to there.
         self.echo: i64 = 0
         self.received: i64 = 0
+        # Over 0, the link may rest: see ``rest``.
+        self.lease: i64 = 0
+        self.has_news = False  # so the sender wants a datagram in the next round
         # The part of the sender's own log that these readings cover.
         self.after: i64 = 0
         self.upto: i64 = 0
@@ -117,7 +123,8 @@ class Packet:
 
 
 def _words_of(message: Message) -> i64:
-    return _HEAD + _QUOTE_WORDS * message.quote_count + len(message.fields)
+    beat = i64(not isnan(message.beat_estimates))
+    return _HEAD + _QUOTE_WORDS * message.quote_count + len(message.fields) + beat
 
 
 def write_packet(packet: Packet, frame: Frame) -> None:
@@ -127,12 +134,14 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     state = message.flags & (JOINING | SENSOR_FAULT)
     state |= _AT_FLOOR * i64(message.at_floor) | _AT_CEILING * i64(message.at_ceiling)
     state |= _STEERING * i64(message.steering) | _OVERDRAWS * i64(message.overdraws)
-    state |= _EDITED * i64(message.edited)
+    has_beat = not isnan(message.beat_estimates)
+    state |= _EDITED * i64(message.edited) | _HAS_BEAT * i64(has_beat)
     quotes: i64 = message.quote_count
     fields: i64 = len(message.fields)
     readings = packet.rows + len(packet.readings)
     records: i64 = len(packet.records)
-    words[_COUNTS] = float(state | quotes << 8 | fields << 16 | readings << 24 | records << 32)
+    counts = quotes << 8 | fields << 16 | readings << 24 | records << 32
+    words[_COUNTS] = float(state | counts | packet.lease << 48 | _HAS_NEWS * i64(packet.has_news))
     words[24] = float(message.incarnation)
     words[25] = float(message.serial)
     words[26] = float(message.round)
@@ -150,6 +159,9 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     at = _HEAD + _QUOTE_WORDS * quotes
     for word in message.fields:
         words[at] = word
+        at += 1
+    if has_beat:
+        words[at] = message.beat_estimates
         at += 1
     at += READING_WORDS * packet.rows
     for reading in packet.readings:
@@ -173,12 +185,12 @@ def read_packet(frame: Frame, grid: Grid, packet: Packet) -> str | None:
     if counts < 0:
         return _OUT_OF_RANGE
     state, quotes, fields = counts & 255, counts >> 8 & 255, counts >> 16 & 255
-    readings, records = counts >> 24 & 255, counts >> 32
-    end = _HEAD + _QUOTE_WORDS * quotes + fields + READING_WORDS * readings + _in_words(records)
+    readings, records = counts >> 24 & 255, counts >> 32 & 0xFFFF
+    packet.lease, packet.has_news = counts >> 48 & 15, counts & _HAS_NEWS != 0
+    rows_at = _HEAD + _QUOTE_WORDS * quotes + fields + i64(state & _HAS_BEAT != 0)
+    end = rows_at + READING_WORDS * readings + _in_words(records)
     if size != WORD_BYTES * (end - 1) or quotes > MOST_NEIGHBORS or fields > MOST_FIELDS:
         return "the datagram's length does not fit its counts"
-    if state >= 2 * _EDITED:
-        return "the message has unknown flags"
     if not _read_values(message, words):
         return _OUT_OF_BOUNDS
     message.flags = state & (JOINING | SENSOR_FAULT)
@@ -192,7 +204,10 @@ def read_packet(frame: Frame, grid: Grid, packet: Packet) -> str | None:
     at = _HEAD + _QUOTE_WORDS * quotes
     if not _read_fields(message, words, at, fields):
         return "a field is not a number, or out of all bounds"
-    packet.rows, packet.rows_at = readings, at + fields
+    message.beat_estimates = words[rows_at - 1] if state & _HAS_BEAT else nan
+    if state & _HAS_BEAT and not abs(message.beat_estimates) <= 2.0 * LARGEST:
+        return _OUT_OF_BOUNDS
+    packet.rows, packet.rows_at = readings, rows_at
     for row in range(readings):
         if not is_reading(words, packet.row_at(row), grid):
             return "a word of a reading is out of range"

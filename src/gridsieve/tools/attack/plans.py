@@ -116,8 +116,8 @@ class Space:
             other = plan._replace(keys=self._false_data(aside.choice(list(_CHANNELS)), aside))
             return other if self._can_hit(other) else plan
         if self._channels and attack == "byzantine" and aside.random() < _CONTACTS:
-            return plan._replace(keys=_with_contacts(plan.keys, aside))
-        return plan
+            plan = plan._replace(keys=_with_contacts(plan.keys, aside))
+        return plan._replace(keys=lies.with_lulls(plan.keys)) if self._channels else plan
 
     def _can_hit(self, plan: AttackPlan) -> bool:
         island = self.targets[plan.target].island

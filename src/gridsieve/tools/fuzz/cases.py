@@ -196,7 +196,7 @@ class _Script:
     def _hijack(self, start: int) -> Event:
         random, island = self._random, self._island
         (attack,) = random.choices(list(_ATTACKS), list(_ATTACKS.values()))
-        keys = lies.draw(attack, random)
+        keys = lies.with_lulls(lies.draw(attack, random))
         if not (drives := ATTACKS[attack].drives):
             keys["every"] = random.choice((1,) * 8 + (2, 5, 20))
         count = 1 if drives else random.choice((1, 1, 2, 3))

@@ -13,6 +13,7 @@ from gridsieve.scenario.waveform import SHAPES
 Keys = dict[str, Any]
 
 _PERIODS = (3, 7, 14, 27, 48, 96, 200)  # rounds: from a turn's fraction to the promises' window
+_LULLS = 0.25  # of the liars that leave no proof pose as nodes at rest
 
 
 def size(random: Random, least: float, most: float) -> float:
@@ -31,6 +32,19 @@ def draw(attack: str, random: Random) -> Keys:
     if attack in _OPTIONS:
         keys["options"] = _OPTIONS[attack](random)
     return keys
+
+
+def with_lulls(keys: Keys) -> Keys:
+    """A stream of its own leaves a seed's other draws as they are."""
+    aside, options = Random(repr(keys)), dict(keys.get("options", {}))
+    if keys["attack"] == "forge":
+        options |= _some(aside, _LULLS, lull=True)
+    elif keys["attack"] == "byzantine":
+        for tactic in ("first", "second"):
+            options[tactic] = options[tactic] | _some(aside, _LULLS, lull=True)
+    else:
+        return keys
+    return keys | {"options": options}
 
 
 def false_data(channel: str, round_ms: float, random: Random) -> Keys:
