@@ -75,6 +75,14 @@ def test_nothing_that_a_controller_can_do_passes_for_that(world):
     assert silences(**world) == []
 
 
+def test_links_at_rest_cost_a_look_at_the_socket_only_now_and_then():
+    looks, ring = [], (memoryview(bytearray(4096)), memoryview(bytearray(8)))
+    receipts = Receipts(1, ring, lambda: looks.append(0) or 0)
+    for round in range(100):
+        receipts.note(round, 0)
+    assert len(looks) <= 26
+
+
 @pytest.mark.parametrize(("sent", "is_handed_over"), [(20, True), (105, True), (106, False)])
 def test_a_host_whose_clock_has_slept_reads_nothing_from_the_future(sent, is_handed_over):
     sender, receiver = NodeTape([0]), NodeTape([0])

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.control.message import MOST_NEIGHBORS
-from gridsieve.engine.node.receipts import DUE_ROUNDS
+from gridsieve.engine.node.receipts import TOLD_ROUNDS
 from gridsieve.records.observations import Undelivered
 from gridsieve.runfolder.blackholes import LOSS_WINDOW, MOST_LOST
 from gridsieve.system.rounds import TIMELY_ROUNDS
@@ -58,7 +58,7 @@ class LocalLosses:
         receipts = np.frombuffer(b"".join(data for _, data in taken), _RECEIPT)
         counts = [len(data) // _RECEIPT.itemsize for _, data in taken]
         workers = np.repeat(np.array([worker for worker, _ in taken], np.int64), counts)
-        recent = (self._keys & 0xFFFFFFFF) >= receipts["round"].min() - DUE_ROUNDS
+        recent = (self._keys & 0xFFFFFFFF) >= receipts["round"].min() - TOLD_ROUNDS
         keys = np.concatenate([self._keys[recent], workers << 32 | receipts["round"]])
         sent_to = np.concatenate([self._sent_to[recent], receipts["sent_to"]])
         order = keys.argsort(kind="stable")
@@ -66,7 +66,7 @@ class LocalLosses:
 
         rows = np.flatnonzero(receipts["missing"])
         at, slots = np.nonzero(receipts["missing"][rows, None] >> self._slots & 1)
-        receivers, rounds = workers[rows[at]], receipts["round"][rows[at]] - DUE_ROUNDS
+        receivers, rounds = workers[rows[at]], receipts["round"][rows[at]] - TOLD_ROUNDS
         senders, far_slots = self._far_ends[receivers, slots].astype(np.int64).T
         has_left = self._sent(senders << 32 | rounds) >> far_slots & 1 == 1
         yield from np.column_stack([receivers, senders, rounds])[has_left].tolist()
