@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import sqlite3
+import struct
 from collections import defaultdict
 from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -276,10 +277,17 @@ def test_a_value_is_synced_before_its_name_and_its_name_before_anybody_is_told(
 
 
 @contextmanager
-def fake_s3(point_s3_at, put, get=(404, b"")):
+def fake_s3(point_s3_at, put, get=(404, b""), resets=0):
+    dropped = iter(range(resets, 0, -1))
+
     class Handler(BaseHTTPRequestHandler):
         def do_PUT(self):
             self.rfile.read(int(self.headers["Content-Length"]))
+            if next(dropped, 0):
+                self.request.setsockopt(
+                    socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("2i", 1, 0)
+                )
+                return os.close(self.request.detach())
             self.answer(*put)
 
         def do_GET(self):
@@ -311,6 +319,11 @@ def test_a_server_that_overwrites_is_refused(point_s3_at):
         pytest.raises(InputError, match="conditional"),
     ):
         asyncio.run(store.create(FIRST, b"value"))
+
+
+def test_a_write_outlasts_a_connection_that_the_server_has_dropped(point_s3_at):
+    with fake_s3(point_s3_at, put=(412, b""), get=(200, b"first"), resets=1) as store:
+        assert asyncio.run(store.create(FIRST, b"second")) == b"first"
 
 
 def test_a_conflict_is_no_answer_until_the_name_has_a_value(point_s3_at):

@@ -68,6 +68,12 @@ class BucketStore(Store):
         return standing
 
     def _put(self, name: Name, value: bytes) -> bool:
+        """MinIO drops a connection after a refusal, and the client repeats no conditional write."""
+        with suppress(ConnectionError):
+            return self._put_once(name, value)
+        return self._put_once(name, value)
+
+    def _put_once(self, name: Name, value: bytes) -> bool:
         with self._failing():
             try:
                 self._bucket.put(str(name), value, mode="create", use_multipart=False)
