@@ -74,7 +74,7 @@ def run(
             config = RemoteConfig(out.absolute(), hosts, secret, scenario, slowdown, resume)
             config.code = archive.pack(copy, public=False) if (copy := current()) else None
             remotes = exits.enter_context(closing(Remotes(config, hosts.addresses(), note)))
-            exits.callback(lambda: remotes.await_exits() if seat.has_verdict else None)
+            exits.callback(_see_off, seat, remotes)
             seat.tend = partial(_tend, seat, remotes)
         exits.enter_context(tables.serving(seat, scenario, verdicts.workers))
         exits.enter_context(closing(seat))
@@ -133,6 +133,12 @@ def _tend(seat: Seat, remotes: Remotes) -> None:
     remotes.may_run_on = seat.has_begun and not seat.has_verdict
     if not (seat.has_verdict and seat.has_joined):
         remotes.tend(is_calling_roll=seat.is_calling_roll)
+
+
+def _see_off(seat: Seat, remotes: Remotes) -> None:
+    """Parts exit after the verdict, and if they are kept out of the run as this host was."""
+    if seat.has_verdict or (seat.has_begun and not seat.has_joined):
+        remotes.await_exits()
 
 
 def _finish(

@@ -67,8 +67,29 @@ def test_a_rejoin_with_another_secret_or_plug_in_is_refused_by_name(part, write,
     run_on_and_stop(first, part(1, 2, *options), first)
 
 
-@pytest.mark.parametrize("other", ["--hosts", "--out"])
-def test_a_second_run_of_the_scenario_does_not_join_the_first(start, write, tmp_path, other):
+# Host 0 asks the others only once the part that it has started has a folder, and that lingers.
+PART_FIRST = """
+import glob, time
+from gridsieve.engine.cluster.seat import Seat
+def __init__(self, *given, real=Seat.__init__, **more):
+    real(self, *given, **more)
+    time.sleep(2.5 * self.hosts.is_guest)
+def join(self, real=Seat.join, **more):
+    while not (self.hosts.is_guest or glob.glob("host0/host-1/records")):
+        self.tend(), time.sleep(0.02)
+    real(self, **more)
+Seat.__init__, Seat.join = __init__, join
+"""
+
+
+@pytest.mark.parametrize(
+    ("other", "patch"),
+    [("--hosts", ""), ("--hosts", PART_FIRST), ("--out", "")],
+    ids=["--hosts", "--hosts, after its part", "--out"],
+)
+def test_a_second_run_of_the_scenario_does_not_join_the_first(
+    start, write, patched, tmp_path, other, patch
+):
     write(OPEN_ENDED)
     hosts = two_hosts()
     first, second = (start(f"host{at}", *hosts, *SPREAD, "--host-index", at) for at in range(2))
@@ -76,7 +97,8 @@ def test_a_second_run_of_the_scenario_does_not_join_the_first(start, write, tmp_
     first.kill()
     first.out.rename(tmp_path / "kept")
     if other == "--hosts":
-        stranger = start("host0", *hosts, *SPREAD, "--hosts", f"{NAMES[2]},{NAMES[1]}")
+        others = "--hosts", f"{NAMES[2]},{NAMES[1]}"
+        stranger = start("host0", *hosts, *SPREAD, *others, env=patched(patch))
     else:
         stranger = start("another", *hosts, *SPREAD, "--host-index", 0)
     assert stranger.process.wait(20) == 2 and other in stranger.text

@@ -195,7 +195,7 @@ class Remotes:
         return {host: one.complaint() for host, one in self._remotes.items() if one.process.poll()}
 
     def await_exits(self) -> None:
-        """After the verdict they exit by themselves. One that is frozen or cut off is left be."""
+        """For as long as that should take. One that is frozen or cut off is left be."""
         deadline = time.monotonic() + _PARTING_S
         for remote in self._remotes.values():
             remote.hang_up()
