@@ -2,7 +2,7 @@
 
 python experiments/many_hosts.py GRIDSIEVE ROUNDS HOSTS...
 
-Each host has one island of 4 controllers, at rounds of 100 ms so that 64 need about five cores.
+Three hosts in four have an island of 2 controllers, at rounds of 100 ms.
 A host's memory is the anonymous memory of its launcher and its judge, late in the run.
 Hosts that share cores wait for each other, so it also gives their CPU from the end to the verdict.
 """
@@ -24,16 +24,14 @@ SCENARIO = """rounds = {rounds}
 round_ms = 100
 [[island]]
 name = "isle"
-count = {hosts}
-controllers = 4
-degree = [3, 3]
+count = {islands}
+controllers = 2
+degree = 1
 [[event]]
 at = 30
-do = "hijack"
+do = "load"
 island = "*"
-count = 1
-attack = "constant"
-share = 0.0
+scale = 1.1
 """
 
 
@@ -46,19 +44,19 @@ def cpu_s(host: list[psutil.Process]) -> float:
 
 
 def size(host: list[psutil.Process]) -> tuple[float, int, int]:
-    """Its MB, threads and descriptors."""
+    """Its MB, threads and TCP connections."""
     maps = "".join(Path(f"/proc/{one.pid}/smaps_rollup").read_text() for one in host)
     own_kb = sum(map(int, re.findall(r"Pss_Anon: +(\d+)", maps)))
-    return round(own_kb / 1000, 1), host[0].num_threads(), host[0].num_fds()
+    return round(own_kb / 1000, 1), host[0].num_threads(), len(host[0].net_connections("tcp"))
 
 
 def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, object]:
-    (folder / "fleet.toml").write_text(SCENARIO.format(rounds=rounds, hosts=hosts))
+    (folder / "fleet.toml").write_text(SCENARIO.format(rounds=rounds, islands=hosts * 3 // 4))
     names = ",".join(f"127.0.0.{1 + host}" for host in range(hosts))
     words = [command, "run", "fleet.toml", "--out", "out", "--no-report", "--hosts", names]
     env = os.environ | {"GRIDSIEVE_SECRET": os.urandom(16).hex(), "PYTHONUNBUFFERED": "1"}
     began, pipes = time.time(), {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-    with psutil.Popen([*words, "--wait", "180"], cwd=folder, env=env, text=True, **pipes) as run:
+    with psutil.Popen([*words, "--wait", "300"], cwd=folder, env=env, text=True, **pipes) as run:
 
         def await_words(wanted: str) -> float:
             passed = ""
@@ -69,10 +67,14 @@ def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, ob
             raise SystemExit(passed)
 
         started = await_words("started")
-        time.sleep(0.6 * rounds * ROUND_S)
-        guests = [one for one in run.children() if "cluster.ssh" in " ".join(one.cmdline())]
+        time.sleep(0.6 * rounds * ROUND_S)  # until the start's connections have been closed
+        guests = [one for one in run.children() if "far_end" in " ".join(one.cmdline())]
         family = list(map(with_judge, [run, *guests]))
-        first, *others = map(size, family)
+        before, since = list(map(cpu_s, family)), time.time()
+        time.sleep(0.2 * rounds * ROUND_S)
+        spans = (cpu_s(host) - earlier for host, earlier in zip(family, before, strict=True))
+        percent = [round(100 * one / (time.time() - since), 1) for one in spans]
+        first, *others = ((own, *size(host)) for own, host in zip(percent, family, strict=True))
         due = json.loads((folder / "out/run.json").read_text())["started_unix"] + rounds * ROUND_S
         time.sleep(max(0.0, due - time.time()))
         before = list(map(cpu_s, family))
@@ -90,9 +92,9 @@ def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, ob
             round(statistics.median(spent[1:]), 2),
         ),
         "slowdown": json.loads((folder / "out/summary.json").read_text())["slowdown"],
-        "host 0": first,
+        "host 0 (% of a core, MB, threads, connections)": first,
         "median other": tuple(map(statistics.median, zip(*others, strict=True))),
-        "threads": sum(one[1] for one in (first, *others)),
+        "greatest other": tuple(map(max, zip(*others, strict=True))),
     }
 
 

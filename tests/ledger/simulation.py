@@ -18,7 +18,6 @@ import random
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
 
 import virtual_time
 from audit import Audit, Violation
@@ -397,8 +396,9 @@ def _tally(seed):
 
 if __name__ == "__main__":
     first, count, *processes = map(int, sys.argv[1:])
-    with ProcessPoolExecutor(*processes) as pool, suppress(KeyboardInterrupt):
-        total = Counter()
-        for found in pool.map(_tally, range(first, first + count), chunksize=10):
+    with ProcessPoolExecutor(*processes) as pool:
+        total, seeds = Counter(), range(first, first + count)
+        for done, found in enumerate(pool.map(_tally, seeds, chunksize=10), 1):
             total += found
-        print(dict(sorted(total.items())))
+            if done % 2000 == 0 or done == count:
+                print(done, "seeds:", dict(sorted(total.items())), flush=True)

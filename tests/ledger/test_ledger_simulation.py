@@ -32,6 +32,10 @@ def test_every_invariant_holds_and_a_verdict_comes(first):
     assert entered["ChangeVoters"] > 10
 
 
+def test_an_heir_that_fences_as_a_watcher_publishes_its_disk_too():
+    assert simulate(416018).verdict
+
+
 def test_a_seed_fixes_the_run():
     assert simulate(1, "rough").entries == simulate(1, "rough").entries
 
@@ -86,7 +90,7 @@ BUGS = {
         "self._on_disk.get(number) == last", "number in self._on_disk",
     ),
     "an heir does not publish what is on its disk": (
-        "no store is rolled back", "shared", Member, "_succeed", "self._spooled.get(name)", "None",
+        "no store is rolled back", "shared", Member, "_fence", "value is not None", "False",
     ),
     "a segment is published before it is synced": (
         "synced locally first", "shared", Log, "sync_next",

@@ -408,20 +408,17 @@ class Member:
                 await self._append_own(lambda: strand if writer.live else None)
 
     async def _succeed(self, writer: Writer) -> None:
-        """What it has left on this disk is published first, so that it counts."""
         with suppress(Damaged):  # it is silent too, and so will be stranded
             length = await self._store.length(writer.id)
-            while writer.end is None:
-                name = Name(writer.id, length)
-                value = self._spooled.get(name)
-                if value is not None and not await is_ended(self._store, writer.id, length):
-                    await self._store.create(name, value)
-                elif await self._fence(writer, length):
-                    return
+            while writer.end is None and not await self._fence(writer, length):
                 length += 1
 
     async def _fence(self, writer: Writer, length: int) -> bool:
-        """False if its log is longer."""
+        """False if its log is longer. What it has left on this disk is published first."""
+        value = self._spooled.get(name := Name(writer.id, length))
+        if value is not None and not await is_ended(self._store, writer.id, length):
+            await self._store.create(name, value)
+            return False
         if (found := await entomb(self._store, writer.id, length)) is None:
             return False
         fence = Fence(self.id, writer.id, *found)
