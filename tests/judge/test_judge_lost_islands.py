@@ -275,3 +275,14 @@ def test_a_majority_that_is_not_here_may_overrule_a_break_that_the_ledger_lacks(
     verdict = still.judge()
     assert verdict.exit_code == status
     assert any("safe failed at" in line for line in verdict.inconclusive) == (status == 3)
+
+
+def test_all_takeovers_from_one_host_are_one_note(still):
+    def cell(islands, round, heir):
+        first = {"first_round": 0, "until": round, "hosts": ["h"], "lost": [0]}
+        then = {"first_round": round, "until": 800, "hosts": [heir]}
+        return {"hosts": [0], "islands": islands, "epochs": [first, then]}
+
+    still.info(cells=[cell(["i"], 300, "a"), cell(["j", "k"], 320, "b")])
+    (note,) = (one for one in still.judge().notes if "void" in one)
+    assert "3 of its islands went on from rounds 300 to 320 on 2 hosts" in note

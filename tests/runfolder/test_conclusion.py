@@ -111,9 +111,7 @@ def test_an_island_that_was_taken_over_is_judged_whole_and_the_verdict_says_so(t
     assert (found.info.complete, found.verdict.hosts_lost) == (True, ["h1"])
     assert [row[0] for row in rows(fleet.out, "rounds") if row[1] == "reef/a"] == [*range(2000)]
     assert {row[:2] + row[4:5] for row in rows(fleet.out, "faults")} == {(1099, 1100, "restart")}
-    assert "h1 failed, and 1 of its islands went on from round 1100 on h0" in str(
-        found.verdict.notes
-    )
+    assert "saved, and 1 of its islands went on from round 1100 on h0" in str(found.verdict.notes)
 
 
 def test_a_log_that_the_ledger_has_given_up_does_not_count_though_it_turns_up(tmp_path):

@@ -88,17 +88,24 @@ def _last_epochs(cell: Cell) -> list[Epoch]:
 
 
 def takeovers(run: RunInfo) -> list[str]:
-    """A line for each time that islands went on from a host which had failed."""
-    moved: dict[tuple[int, str, str], set[str]] = defaultdict(set)
+    """A line for each host whose islands went on without its last rounds."""
+    moves: dict[str, list[tuple[int, str, str]]] = defaultdict(list)  # round, island and new host
     for cell in run.cells:
         for before, epoch in pairwise(cell.epochs):
             if 0 in before.lost:
-                moved[epoch.first_round, before.hosts[0], epoch.hosts[0]].update(cell.islands)
-    return [
-        f"{old} failed, and {len(islands)} of its islands went on from round {round} on {new}. "
-        f"Whatever it had run of them from that round on is void."
-        for (round, old, new), islands in sorted(moved.items())
-    ]
+                own = ((epoch.first_round, island, epoch.hosts[0]) for island in cell.islands)
+                moves[before.hosts[0]] += own
+    return [_takeover(old, own) for old, own in sorted(moves.items(), key=lambda one: min(one[1]))]
+
+
+def _takeover(old: str, moves: list[tuple[int, str, str]]) -> str:
+    rounds, islands, heirs = (sorted(set(column)) for column in zip(*moves, strict=True))
+    when = f"round {rounds[0]}" if len(rounds) == 1 else f"rounds {rounds[0]} to {rounds[-1]}"
+    where = heirs[0] if len(heirs) == 1 else f"{len(heirs)} hosts"
+    return (
+        f"{old} failed or left before all was saved, and {len(islands)} of its islands went on "
+        f"from {when} on {where}. What it had run of them beyond that is void."
+    )
 
 
 def stored_by(run: RunInfo) -> dict[str, int]:

@@ -1,5 +1,8 @@
 """An operator is told all that counts, once, and nothing that can be lost."""
 
+import threading
+import time
+
 import pytest
 from live_rigs import scenario
 from test_live_dispatcher import enter, fleet  # noqa: F401
@@ -202,3 +205,28 @@ def test_a_host_that_comes_back_catches_up_though_a_writer_had_an_island_twice(h
     back = first.fleet.join(0)
     back.told()
     assert not back.news._follower.is_behind(back.ledger)
+
+
+@pytest.mark.parametrize(("has_outlived_it", "told"), [(True, []), (False, [90])])
+def test_a_host_0_that_restarts_repeats_nothing_of_a_host_that_it_saw_go(
+    hosts, has_outlived_it, told
+):
+    first, second, third = hosts
+    second.log(1, 100, isolation(90), Behind(95, 0, 50.0))
+    (first if has_outlived_it else third).fence(second)
+    third.fence(first)
+    again = first.fleet.join(0)
+    assert [one.round for one in again.told(Isolated)] == told
+    assert "behind" not in str(again.progress.mock_calls)
+
+
+def test_a_host_is_not_silent_while_its_log_is_slow_to_read(hosts, monkeypatch):
+    first, second, _ = hosts
+    monkeypatch.setattr(news, "SILENT_S", -0.1)  # beyond the pause between two readings
+    answer = threading.Event()
+    second.handlers["glances"] = lambda _: answer.wait() and b"\x90"
+    time.sleep(0.1)
+    first.news.tell()
+    answer.set()
+    assert "host=1" not in str(first.progress.news.mock_calls)
+    assert Contact(0, 1, answers=False) in first.told(Contact)

@@ -158,6 +158,7 @@ class _Log:
     reading: Future[list[Glance]] | None = None
     has_failed: bool = False  # the last reading
     idle_until: float = 0.0  # on the monotonic clock
+    read_at: float = 0.0
     grew_at: float = field(default_factory=time.monotonic)
 
 
@@ -221,8 +222,9 @@ class Follower:
         return writer in self._followed
 
     def silence_s(self, writer: str) -> float:
+        """As of its last reading, since one that is slow says nothing of the writer."""
         own = self._followed.get(writer)
-        return time.monotonic() - own.grew_at - self._idle_s if own else 0.0
+        return own.read_at - own.grew_at - self._idle_s if own else 0.0
 
     def _ask(self, writer: Writer, own: _Log) -> None:
         if own.reading is None and not own.waiting and own.taken != writer.end:
@@ -236,10 +238,11 @@ class Follower:
                 own.waiting += reading.result()
             except UNREADABLE:
                 own.has_failed = True
+            own.read_at = time.monotonic()
             if len(own.waiting) < _AT_ONCE:
-                own.idle_until = time.monotonic() + self._idle_s
+                own.idle_until = own.read_at + self._idle_s
             if own.waiting:
-                own.grew_at = time.monotonic()
+                own.grew_at = own.read_at
                 own.taken = own.waiting[0].number  # those that a recall passes over never come
 
     def _lacks(self, span: Span) -> bool:

@@ -53,6 +53,7 @@ class News:
         self._scenario, self._seat, self._progress = scenario, seat, progress
         self._announced, self._book = announced, OrderBook(scenario.events)
         self._joined = len(seat.ledger)
+        self._told_before = _fenced_under_a_host_0(seat.ledger)
         self._follower = Follower(scenario, logs, self._wants, joined=self._joined)
         self._planned = PlannedFaults(scenario)
         self._crews: dict[StreamId, list[int]] = {}  # by cell, its hosts by seat
@@ -92,7 +93,7 @@ class News:
         """A run on one machine has told of its earlier starts itself."""
         seat = self._seat
         if seat.index == 0 and not seat.alone:
-            return True
+            return writer.id not in self._told_before
         helped = {owner for _, owner in seat.helping().values()}
         return writer.id == seat.writer or writer.id in helped
 
@@ -167,7 +168,7 @@ class News:
                 case seen.OrderPosted() if one.round < self._scenario.rounds:
                     self._planned.post(one, self._book.agenda.events[one.order])
                     self._tell_injected(one.order)
-                case seen.Behind():
+                case seen.Behind() if _is_running(stream.cell, ledger):
                     self._laggards.add(one, crew, time.monotonic())
                 case seen.SlowCode(awaited=False):
                     self._note(f"round {one.round}: {one.words()}")
@@ -227,3 +228,20 @@ class News:
 
     def _host(self, index: int) -> str:
         return f"host {index} ({self._names[index]})"
+
+
+def _is_running(cell: StreamId, ledger: Ledger) -> bool:
+    number, epoch = cell
+    return ledger.islands[number].epoch == epoch and ledger.islands[number].owner is not None
+
+
+def _fenced_under_a_host_0(ledger: Ledger) -> set[str]:
+    """The writers whose whole logs an earlier start of host 0 has told of, as it outlived them."""
+    told, fenced = set[str](), set[str]()
+    for entry in ledger.entries[1:]:
+        if isinstance(entry, Fence):
+            fenced.add(entry.writer)
+        author = ledger.writers[entry.author]
+        if author.index == 0 and not author.live:
+            told |= fenced
+    return told
