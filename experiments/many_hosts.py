@@ -4,7 +4,6 @@ python experiments/many_hosts.py GRIDSIEVE ROUNDS HOSTS...
 
 Three hosts in four have an island of 2 controllers, at rounds of 100 ms.
 A host's memory is the anonymous memory of its launcher and its judge, late in the run.
-Hosts that share cores wait for each other, so it also gives their CPU from the end to the verdict.
 """
 
 import json
@@ -76,10 +75,7 @@ def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, ob
         percent = [round(100 * one / (time.time() - since), 1) for one in spans]
         first, *others = ((own, *size(host)) for own, host in zip(percent, family, strict=True))
         due = json.loads((folder / "out/run.json").read_text())["started_unix"] + rounds * ROUND_S
-        time.sleep(max(0.0, due - time.time()))
-        before = list(map(cpu_s, family))
         told = await_words("verdict  ")
-        spent = [cpu_s(host) - earlier for host, earlier in zip(family, before, strict=True)]
         run.stdout.read()
     return {
         "hosts": hosts,
@@ -87,10 +83,6 @@ def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, ob
         "start_s": round(started - began, 1),
         "verdict_s": round(told - due, 2),
         "end_s": round(time.time() - due, 2),
-        "cpu_s of host 0, and of the median other": (
-            round(spent[0], 2),
-            round(statistics.median(spent[1:]), 2),
-        ),
         "slowdown": json.loads((folder / "out/summary.json").read_text())["slowdown"],
         "host 0 (% of a core, MB, threads, connections)": first,
         "median other": tuple(map(statistics.median, zip(*others, strict=True))),

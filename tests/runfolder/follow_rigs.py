@@ -14,7 +14,7 @@ from gridsieve.ledger import entries
 from gridsieve.records import log
 from gridsieve.records import segment as segments
 from gridsieve.records.info import Pace
-from gridsieve.records.observations import Behind, Judged, Signalled, SlowSync
+from gridsieve.records.observations import Behind, Judged, Signalled, SlowSync, Thinned
 from gridsieve.records.payload import Payload
 from gridsieve.runner import recording
 
@@ -85,7 +85,7 @@ class Host:
     def __init__(self, folder, scenario, index=0, book=None):
         self.folder, self.index, self.findings, self.book = folder, index, [], book or Book()
         self.judge = Follower(folder, scenario, workers=1)
-        self.frames, self._unlogged = [], []
+        self.frames, self._unlogged, self._orders = [], [], []
         self._log = log.Log(folder, index, sync=False)
 
     def append(self, *frames):
@@ -94,8 +94,10 @@ class Host:
 
     def take(self, *frames):
         """As in a live run, the next segment gets the judge's checkpoints."""
-        if frames and self._unlogged:
+        if frames and (self._unlogged or self._orders):
             segment = replace(log.decode(frames[0]), checkpoints=self._unlogged)
+            segment.observations += self._orders
+            self._orders = []
             with mock.patch.object(log, "run_id", return_value=log.head(frames[0]).run):
                 frames, self._unlogged = (log.encode("", segment), *frames[1:]), []
         self.append(*frames)
@@ -103,6 +105,8 @@ class Host:
         for found in filter(None, self.judge.follow(self.index)):
             if isinstance(found, Judged):
                 self._unlogged.append((found.island, found.round, found.data))
+            elif isinstance(found, Thinned):
+                self._orders.append(found)
             else:
                 self.findings.append(found)
 

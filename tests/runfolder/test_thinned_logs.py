@@ -5,9 +5,11 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
+from follow_rigs import Host, as_live, frames_of
 from log_rigs import RUN, Book, gathered, life, pair, records, rows
 
 from gridsieve import api
+from gridsieve.gathering.follower import Follower
 from gridsieve.gathering.gather import gather
 from gridsieve.gathering.logs import Logs
 from gridsieve.gathering.thinning import Thinner
@@ -147,3 +149,17 @@ def test_a_run_that_is_eventful_throughout_keeps_its_budget(tmp_path):
     plan = {"rounds": 1500, "island": [{"name": "i", "controllers": 4}], "event": [cut]}
     api.run(plan | {"disk_budget_gb": 1e-5}, tmp_path, engine="virtual", workers=1, report=False)
     assert sum(path.stat().st_size for path in tmp_path.glob("rounds.parquet/*")) <= 10_000
+
+
+def test_a_new_judge_goes_on_near_the_end_of_a_thinned_log(tmp_path, monkeypatch):
+    monkeypatch.setattr(log, "_LEAST_FILE_BYTES", 10_000)
+    tables = {"rounds": 3500, "island": [{"name": "i", "controllers": 4, "degree": 3}]}
+    segments = as_live(frames_of(api.build(tables), tmp_path / "run"), api.build(tables))
+    plan = api.build(tables | {"disk_budget_gb": 1e-4})
+    host = Host(tmp_path / "host", plan)
+    for one in segments[:-1]:
+        host.take(log.encode(RUN, one))
+    assert any(log.is_thinned(one.frame()) for one in log.index([host.folder]).values())
+    new = Follower(host.folder, plan, workers=1)
+    list(new.follow())
+    assert not new.again and new._passes[0]._resumed_at > 2500

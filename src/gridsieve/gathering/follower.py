@@ -89,7 +89,9 @@ class Follower:
             yield from self._thinner.obey(outlines.telling)
             if own := {at: one for at, one in passes if not one.resuming}:
                 streams = {id for number in own for id in course.tracks[number].streams}
-                orders = self._thinner.order(streams, own)
+                orders = self._thinner.order(streams, own, course.live)
+                for number in {order.island for order in orders} if course.live else ():
+                    yield own[number].checkpoint(is_needed=True)  # the last may lose its rows
                 yield from orders or self._thinner.warning(streams, own)
 
     def outcomes(self, numbers: list[int]) -> dict[int, bytes]:

@@ -24,7 +24,7 @@ from gridsieve.records.faults import DATAGRAMS, Fault
 from gridsieve.records.observations import Judged
 from gridsieve.records.segment import SegmentKey, lacking, to_spans
 from gridsieve.runfolder import tables
-from gridsieve.runfolder.assembly import IslandRows
+from gridsieve.runfolder.assembly import IslandRows, bookmarked
 from gridsieve.runfolder.series import Batches, Span
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
@@ -87,9 +87,14 @@ class JudgePass(Pass):
         known = self._known.before(checkpoint.watermark)
         return self._known_rounds >= checkpoint.taken and digest(known) != checkpoint.facts
 
-    def checkpoint(self) -> Judged | None:
-        """If one is due."""
-        if self.taken < self._checkpoint_due:
+    @property
+    def first_reread(self) -> int:
+        """A pass that went on from a checkpoint of now would need the rows from this round on."""
+        return bookmarked(self.judge.first_needed)
+
+    def checkpoint(self, *, is_needed: bool = False) -> Judged | None:
+        """If one is due, or ``is_needed``."""
+        if self.taken < self._checkpoint_due and not is_needed:
             return None
         rows = self._rows.bookmark(self.judge.first_needed)
         self._ends = {key: end for key, end in self._ends.items() if end > rows.before.until}

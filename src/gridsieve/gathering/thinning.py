@@ -56,7 +56,9 @@ class Thinner:
         low, high = self._rounds[entry.path].get(stream, (first, first))
         self._rounds[entry.path][stream] = min(low, first), max(high, entry.outline().rounds)
 
-    def order(self, streams: Iterable[StreamId], passes: Mapping[int, JudgePass]) -> list[Thinned]:
+    def order(
+        self, streams: Iterable[StreamId], passes: Mapping[int, JudgePass], is_live: bool
+    ) -> list[Thinned]:
         """If these islands' streams are too large, what they can spare first."""
         islands = self._scenario.islands
         controllers = sum(islands[at].size for at in passes)
@@ -69,7 +71,9 @@ class Thinner:
         pieces = sorted(
             (start, number, min(start + _MOST_ROUNDS, until))
             for number, one in passes.items()
-            for first, until in far_from(one.eventful(), self._ordered[number], one.judge.judged)
+            for first, until in far_from(
+                one.eventful(), self._ordered[number], _sparable(one, is_live)
+            )
             for start in range(first, until, _MOST_ROUNDS)
         )
         firsts: dict[tuple[int, int], int] = {}  # by island and end
@@ -157,6 +161,11 @@ class Thinner:
             ]
         segment.rows = [piece for own in rows.values() for piece in own]
         segment.notes = [(number, text) for number, own in notes.items() for text in own if text]
+
+
+def _sparable(one: JudgePass, is_live: bool) -> int:
+    """An end for ``far_from``. A live island keeps what its next owner's judge has to read."""
+    return min(one.judge.judged, one.first_reread + NEAR_ROUNDS) if is_live else one.judge.judged
 
 
 def _outside(rows: Rows, size: int, first: int, until: int) -> Iterator[Rows]:

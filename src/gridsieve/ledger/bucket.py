@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 
 from gridsieve.errors import InputError
+from gridsieve.ledger.detached import detached
 from gridsieve.ledger.store import Name, Store
 
 try:
@@ -36,19 +37,19 @@ class BucketStore(Store):
         # The client would wait for 30 s, and by then this host is fenced. It has one limit for all.
         limit_s = _WRITE_S * (1 + len(value) / _WRITE_BYTES)
         try:
-            return await asyncio.wait_for(asyncio.to_thread(self._create, name, value), limit_s)
+            return await asyncio.wait_for(detached(self._create, name, value), limit_s)
         except TimeoutError:
             raise ConnectionError(f"{self._url}: no answer in {limit_s:.0f} s") from None
 
     async def get(self, name: Name) -> bytes | None:
-        return await asyncio.to_thread(self._get, name)
+        return await detached(self._get, name)
 
     async def has(self, name: Name) -> bool:
-        return await asyncio.to_thread(self._has, name)
+        return await detached(self._has, name)
 
     async def shrink(self, name: Name, value: bytes) -> None:
         with self._failing():
-            await asyncio.to_thread(self._bucket.put, str(name), value, use_multipart=False)
+            await detached(self._bucket.put, str(name), value, use_multipart=False)
 
     def _has(self, name: Name) -> bool:
         with self._failing(), suppress(FileNotFoundError):

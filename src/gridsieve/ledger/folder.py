@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from gridsieve.ledger.detached import detached
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Store
 from gridsieve.system import folders
 
@@ -26,16 +27,16 @@ class FolderStore(Store):
 
     async def create(self, name: Name, value: bytes) -> bytes:
         name.check_size(len(value))
-        return await asyncio.to_thread(self._create, name, value)
+        return await detached(self._create, name, value)
 
     async def get(self, name: Name) -> bytes | None:
-        return await asyncio.to_thread(self._get, name)
+        return await detached(self._get, name)
 
     async def has(self, name: Name) -> bool:
-        return await asyncio.to_thread(self._has, name)
+        return await detached(self._has, name)
 
     async def shrink(self, name: Name, value: bytes) -> None:
-        await asyncio.to_thread(self._shrink, name, value)
+        await detached(self._shrink, name, value)
 
     def _shrink(self, name: Name, value: bytes) -> None:
         with self._folder(name, make=False) as folder, _draft(folder, value) as draft:

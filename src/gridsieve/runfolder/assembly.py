@@ -62,6 +62,11 @@ class Bookmark(msgspec.Struct):
     isolations: set[int]
 
 
+def bookmarked(round: int) -> int:
+    """Where the bookmark for a round lies. That is earlier, since a lie may be long on its way."""
+    return max(round - OLDEST_LIE_ROUNDS - CLOCK_SKEW_ROUNDS, 0)
+
+
 class IslandRows:
     """Takes an island's rows and notes in any order, and gives them back by spans of rounds.
 
@@ -107,8 +112,8 @@ class IslandRows:
         return Tabled(self._end, self.traced, edges, pending, deepcopy(self._black_holes))
 
     def bookmark(self, round: int) -> Bookmark:
-        """For a round that was taken. It lies earlier, since a lie may be long on its way."""
-        first = max(round - OLDEST_LIE_ROUNDS - CLOCK_SKEW_ROUNDS, 0)
+        """For a round that was taken."""
+        first = bookmarked(round)
         edges = [[[at for at in own if at < first] for own in spans.edges] for spans in self._spans]
         thinned = {one for one in (*self.thinned, *self.gaps(self.taken).thinned) if one[1] > first}
         before = Tabled(first, self.traced, edges, black_holes=deepcopy(self._black_holes))

@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
+from gridsieve import judge
 from gridsieve.engine.cluster import collecting, parts
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
@@ -193,6 +194,10 @@ def _make_folder(
         (seat.folder / FOLDER / names.SECRET).unlink(missing_ok=True)
         if not verdicts.sealed:
             gather(seat.out, [seat.folder], scenario=scenario, workers=verdicts.workers)
+        # The others stand in only until they are dismissed.
+        is_unsaved = not (seat.alone or (seat.out / names.SUMMARY).exists())
+        if is_unsaved and (verdict := verdicts.on(seat.out)):
+            judge.save(verdict, seat.out)
 
 
 def _bring_rows(scenario: Scenario, seat: Seat, verdicts: Verdicts) -> str | None:

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from live_rigs import NAMES, hijack, scenario
+from live_rigs import ENDLESS, NAMES, hijack, scenario
 from machine_share import free_port
 from s3_server import SECRET_KEY
 
@@ -67,3 +67,23 @@ def test_parts_that_ssh_starts_get_host_0s_keys_to_the_bucket(
     )
     hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--ssh", "sh ssh.sh"
     start("out", *hosts, "--store", f"s3://runs/{os.urandom(4).hex()}", "--wait", 20).ends(0)
+
+
+STORE_HANGS = """
+import os, time
+from gridsieve.ledger.folder import FolderStore
+def folder(*given, folder=FolderStore._folder, **keywords):
+    while os.path.exists("hung"):
+        time.sleep(600)
+    return folder(*given, **keywords)
+FolderStore._folder = folder
+"""
+
+
+def test_a_host_leaves_on_notice_although_its_store_hangs(start, write, patched, tmp_path):
+    write(scenario(ENDLESS))
+    (run := start("out", "--store", "store", "--resume", env=patched(STORE_HANGS))).logs(10)
+    (tmp_path / "hung").touch()
+    run.signal_all(signal.SIGTERM)
+    run.ends(3)
+    assert "all is saved" not in run.text

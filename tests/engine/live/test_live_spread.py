@@ -183,6 +183,17 @@ def test_an_owner_that_was_frozen_for_less_than_the_wait_skips_no_round(crew):
 
 
 @pytest.mark.serial
+def test_time_waits_for_the_records_of_a_helper_that_is_heard(crew, patched, tmp_path):
+    first, *_ = crew(second=patched(NO_ANSWERS))
+    (tmp_path / "cut").touch()
+    cut_at = first.logged()
+    time.sleep(6)  # twice as long as the owner waits for an answer
+    ran = first.logged() - cut_at
+    (tmp_path / "cut").unlink()
+    assert len(finish(first, cut_at + 120)) == 1 and not missing(first) and ran * 0.02 <= 2.5
+
+
+@pytest.mark.serial
 def test_records_that_a_cut_has_held_up_come_later(crew, patched, mishaps, tmp_path):
     first, *_ = crew(second=patched(NO_ANSWERS) | mishaps.env())
     (tmp_path / "cut").touch()
