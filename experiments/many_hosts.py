@@ -1,14 +1,16 @@
 """What grows with the number of hosts, when each has the same work. All run on loopback.
 
-python experiments/many_hosts.py GRIDSIEVE ROUNDS HOSTS...
+python experiments/many_hosts.py GRIDSIEVE SECONDS HOSTS...
 
 Three hosts in four have an island of 2 controllers, at rounds of 100 ms.
-A host's memory is the anonymous memory of its launcher and its judge, late in the run.
+A host's memory is the anonymous memory of its launcher and its judge, after so many seconds.
+The run is then stopped, and its verdict and end are timed from that.
 """
 
 import json
 import os
 import re
+import signal
 import statistics
 import subprocess
 import sys
@@ -18,8 +20,7 @@ from pathlib import Path
 
 import psutil
 
-ROUND_S = 0.1
-SCENARIO = """rounds = {rounds}
+SCENARIO = """open_ended = true
 round_ms = 100
 [[island]]
 name = "isle"
@@ -49,8 +50,8 @@ def size(host: list[psutil.Process]) -> tuple[float, int, int]:
     return round(own_kb / 1000, 1), host[0].num_threads(), len(host[0].net_connections("tcp"))
 
 
-def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, object]:
-    (folder / "fleet.toml").write_text(SCENARIO.format(rounds=rounds, islands=hosts * 3 // 4))
+def measure(command: str, seconds: int, hosts: int, folder: Path) -> dict[str, object]:
+    (folder / "fleet.toml").write_text(SCENARIO.format(islands=hosts * 3 // 4))
     names = ",".join(f"127.0.0.{1 + host}" for host in range(hosts))
     words = [command, "run", "fleet.toml", "--out", "out", "--no-report", "--hosts", names]
     env = os.environ | {"GRIDSIEVE_SECRET": os.urandom(16).hex(), "PYTHONUNBUFFERED": "1"}
@@ -66,15 +67,18 @@ def measure(command: str, rounds: int, hosts: int, folder: Path) -> dict[str, ob
             raise SystemExit(passed)
 
         started = await_words("started")
-        time.sleep(0.6 * rounds * ROUND_S)  # until the start's connections have been closed
+        time.sleep(seconds)  # over 40, until the start's connections have been closed
         guests = [one for one in run.children() if "far_end" in " ".join(one.cmdline())]
         family = list(map(with_judge, [run, *guests]))
-        before, since = list(map(cpu_s, family)), time.time()
-        time.sleep(0.2 * rounds * ROUND_S)
-        spans = (cpu_s(host) - earlier for host, earlier in zip(family, before, strict=True))
-        percent = [round(100 * one / (time.time() - since), 1) for one in spans]
+        before = [(cpu_s(host), time.time()) for host in family]
+        time.sleep(20)
+        percent = [
+            round(100 * (cpu_s(host) - spent_s) / (time.time() - since), 1)
+            for host, (spent_s, since) in zip(family, before, strict=True)
+        ]
         first, *others = ((own, *size(host)) for own, host in zip(percent, family, strict=True))
-        due = json.loads((folder / "out/run.json").read_text())["started_unix"] + rounds * ROUND_S
+        run.send_signal(signal.SIGINT)
+        due = time.time()
         told = await_words("verdict  ")
         run.stdout.read()
     return {
