@@ -54,7 +54,6 @@ With a checkpoint at every step, the whole verdict was compared with `verify`'s:
 
 ## What is left
 
-- A checkpoint needs the 750 rounds of rows before it. If those have been thinned, the judge goes further back.
 - In strict time the judge gets only idle cores. On a machine with none, it falls behind, and so do its checkpoints.
 - A cold judge still reads the whole log once, for its outlines.
 - A host that restarts judges its own outage's empty rounds.

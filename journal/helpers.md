@@ -42,7 +42,7 @@ Running an event late covered only a helper that was down, and only if all the e
 | Void the rounds since a silent helper's last delivery, as for an owner. | No event could be missed, and a replay would be identical. But a cut between hosts would no longer reach the controllers, which is what `--spread` is for. |
 | **A host that misses another pauses before an event that needs that one.** | Chosen. The event then runs as planned, so the judge needs nothing new. |
 
-An event needs the hosts of the nodes that it names, and a liar needs one neighbor that hears it. A long event is held up only when 70 of its rounds are left. The pause ends after 1.75 times `--wait`, since one host of two fences nobody, and would else give up before its rounds are run.
+An event needs the hosts of the nodes that it names, and a liar needs one neighbor that hears it. A long event is held up only when 70 of its rounds are left. The pause ends after 1.75 times `--wait`. If the store answers, the owner then leaves that helper out: one that is cut off from the owner alone is never fenced. Else time goes on, since one host of two would otherwise give up before its rounds are run.
 A helper that is cut off cannot know of an injected event, and runs past it. The owner has paused, so it then releases the cell, and the helper's later rounds are void. Strict time cannot pause, and keeps the late events.
 
 ## A frozen owner

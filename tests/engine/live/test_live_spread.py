@@ -111,6 +111,18 @@ def test_time_waits_for_a_helper_that_an_event_needs(part, write, mishap):
 
 
 @pytest.mark.serial
+def test_and_then_leaves_out_one_that_only_the_ledger_hears(part, write, mishaps):
+    write(scenario(200, *ON_THE_SECOND_HOST, controllers=6))
+    envs = {1: mishaps.env()}
+    first, *_ = (part(at, 3, "--spread", "--wait", 3, env=envs.get(at)) for at in range(3))
+    first.logs(20)
+    mishaps.cut.touch()
+    first.ends(0)
+    assert "host 1 (127.0.0.2) does not answer this one" in first.text
+    assert {subject for _, subject in first.isolations()} == {"isle-0/1"}
+
+
+@pytest.mark.serial
 def test_a_helper_that_has_run_past_an_order_runs_those_rounds_again(
     part, write, mishaps, patched, tmp_path
 ):

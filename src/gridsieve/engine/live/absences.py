@@ -38,6 +38,7 @@ class Absences:
         self, part: Part, orders: Orders, patience_s: float, note: Callable[[str], None]
     ) -> None:
         self._part, self._orders, self._patience_s, self._note = part, orders, patience_s, note
+        self.awaited_in_vain: set[int] = set()  # seats, as of the last call
         self._known: object = None
         self._since = 0  # the round in which the absence began
         self._gives_up_at = math.inf
@@ -48,6 +49,7 @@ class Absences:
         """The ``untold`` seats lack an order. Those that the monitor shuns are away too."""
         part, round = self._part, clock.front()
         seats = {*untold, *(seat for seat in part.layout.hosts if clock.shunned >> seat & 1)}
+        self.awaited_in_vain = set()
         if not (seats and part.waits):
             self._known = None
             return False
@@ -57,7 +59,10 @@ class Absences:
         if self._known != (known := (seats, len(self._orders), clock.end)):
             self._known = known
             self._last_round = min(self._last_rounds(seats, round, clock.end), default=math.inf)
-        is_due = round >= self._last_round and time.monotonic() < self._gives_up_at
+        is_due = round >= self._last_round
+        if is_due and time.monotonic() >= self._gives_up_at:
+            self.awaited_in_vain = seats
+            return False
         if is_due and clock.shunned and not self._is_told:
             self._is_told = True
             hosts = ", ".join(part.names[seat] for seat in sorted(seats))

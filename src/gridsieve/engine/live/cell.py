@@ -174,6 +174,9 @@ class Cell(PartThread):
                 self._is_over = True
                 break
             is_needed = absences.stop_time(group.clock, self._crew.untold())
+            if absences.awaited_in_vain and self._seat.trouble is None:  # so a new crew can be had
+                self._crew.give_up(absences.awaited_in_vain)
+                break
             is_ahead = self._crew.is_far_behind(group.clock, supervision.rounds)
             group.clock.pause(is_needed or is_ahead or not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():

@@ -163,6 +163,10 @@ class Crew:
         is_gone = (one.status.is_leaving or self._is_lost(one) for one in self._helpers)
         return self._has_overshot or any(is_gone)
 
+    def give_up(self, seats: set[int]) -> None:
+        for seat in seats:
+            self._give_up(self._helpers[seat - 1])
+
     def close(self) -> None:
         """A helper ends its share when the ledger says that the epoch is over."""
         self._is_closed = True
