@@ -63,7 +63,7 @@ def for_gather(values: dict[str, Any]) -> list[object]:
     return [word for flag, value in given if value is not None for word in (flag, value)]
 
 
-def store_of(values: dict[str, Any]) -> str | None:
+def _store_of(values: dict[str, Any]) -> str | None:
     """A folder is made absolute, since other hosts may work elsewhere."""
     place: str | None = values.get("store")
     if place == "":
@@ -72,20 +72,20 @@ def store_of(values: dict[str, Any]) -> str | None:
 
 
 def parse(values: dict[str, Any]) -> Hosts | None:
-    """None: there is one machine, which still takes ``--wait`` and ``--store``."""
+    """None: there is one machine and no ``--store``. It still takes ``--wait``."""
     given = {name: value for name, value in values.items() if value is not None}
     if "names" not in given:
-        given.pop("store", None)
-        if "wait_s" in given:
-            from gridsieve.engine.cluster.hosts import check_wait
-
-            check_wait(given.pop("wait_s"))
-        if given:
-            flag = next(flag for flag, name, *_ in _OPTIONS if name in given)
+        allowed = {"wait_s", "store", "secret_file"} if "store" in given else {"wait_s"}
+        for flag in (flag for flag, name, *_ in _OPTIONS if name in given.keys() - allowed):
             raise InputError(f"{flag} needs --hosts")
+    if not given:
         return None
-    from gridsieve.engine.cluster.hosts import Hosts, expand
+    from gridsieve.engine.cluster.hosts import Hosts, check_wait, expand
 
-    given["names"] = expand(given["names"])
-    given["store"] = store_of(values)
+    if given.keys() == {"wait_s"}:
+        check_wait(given["wait_s"])
+        return None
+    if "names" in given:
+        given["names"] = expand(given["names"])
+    given["store"] = _store_of(values)
     return Hosts(**given)

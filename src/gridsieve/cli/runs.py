@@ -155,7 +155,6 @@ def run(
                 slowdown=slowdown,
                 hosts=machines,
                 wait_s=host_options["wait_s"],
-                store=hosts.store_of(host_options),
                 workers=workers,
                 progress=bar,
                 source=source,
@@ -211,7 +210,6 @@ def gather(
     Each PART is a copy of another host's folder, whose records are added. With one, DIR may be new.
     With --hosts or --store, the records come from the run's machines or from its store.
     """
-    from gridsieve.engine.cluster.hosts import Hosts
     from gridsieve.gathering import gather
     from gridsieve.judge import outside
     from gridsieve.runner import fetching
@@ -223,8 +221,6 @@ def gather(
         workers, tell=early.tell, islands=None if tables and not islands else [*islands]
     )
     machines = hosts.parse(host_options)
-    if machines is None and (store := hosts.store_of(host_options)):
-        machines = Hosts(store=store)
     holding = partial(_holding, folder, parts, waits=machines is not None)
     if machines is None:
         fetching.from_parts(folder, parts, terminal.note, holding)

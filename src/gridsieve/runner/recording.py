@@ -38,7 +38,6 @@ def record(
     slowdown: float | None = None,
     hosts: Hosts | None = None,
     wait_s: float | None = None,
-    store: str | None = None,
     workers: int | None = None,
     progress: Progress | None = None,
     source: str | None = None,
@@ -53,10 +52,13 @@ def record(
 
     A virtual run whose folder is thrown away need not `sync`, and may `simulate_rig`. Unless it
     `gathers`, it leaves only its logs.
-    A live run gives its `verdicts` as it goes. `wait_s` and `store` are for one without `hosts`.
+    A live run gives its `verdicts` as it goes. `wait_s` is for one without `hosts`.
     """
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
+    store = hosts and hosts.store
+    if engine == "virtual" and (resume or store):
+        raise InputError("--resume and --store are for live runs: a virtual one is just rerun")
     if engine == "virtual" and (slowdown, hosts, wait_s) != (None, None, None):
         raise InputError(
             "--wait, --slowdown and --hosts are for live runs: a virtual one has no clock"
@@ -70,8 +72,6 @@ def record(
             "--fail-fast and --no-tables are for live runs, which are judged as they go"
         )
     live_here = engine == "live" and hosts is None
-    if engine == "virtual" and (resume or store):
-        raise InputError("--resume and --store are for live runs: a virtual one is just rerun")
     if (resume or store) and scenario.rig:
         flag = "--resume" if resume else "--store"
         raise InputError(f"{flag}: a rig does not stand still while the run is away")
@@ -92,7 +92,7 @@ def record(
         from gridsieve.engine.cluster.hosts import Hosts
         from gridsieve.runner import live, resuming
 
-        hosts = hosts or Hosts(wait_s=wait_s, store=store)
+        hosts = hosts or Hosts(wait_s=wait_s)
         if resume and (out / names.RESUME).exists():
             resuming.require_same(scenario, out, slowdown, hosts)
         else:

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from live_rigs import ENDLESS, NAMES, hijack, scenario
+from live_rigs import ENDLESS, NAMES, SECRET, hijack, scenario
 from machine_share import free_port
 from s3_server import SECRET_KEY
 
@@ -48,7 +48,8 @@ def test_a_run_in_a_bucket_goes_on_alone_after_all_its_hosts_are_destroyed(
 
 def test_the_store_of_another_run_is_refused_and_leaves_no_folder(start, write, tmp_path):
     write(scenario(10))
-    start("first", "--store", "store").ends(0)
+    (tmp_path / "secret").write_text(SECRET)
+    start("first", "--store", "store", "--secret-file", "secret", secret="").ends(0)
     before = sorted(tmp_path.glob("store/**/*"))
     for options, words in ([], "give --resume"), (["--resume", "--seed", 5], "another scenario"):
         second = start("second", "--store", "store", *options)
