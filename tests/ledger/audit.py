@@ -115,7 +115,12 @@ class Audit(Store):
             if register.value is not None
         )
         least = min(3, len(self.world.hosts))
+        entered = (one for one in self.values.items() if one[0].series == LEDGER)
+        decoded = (entries.decode_entry(name.number, value) for name, value in entered)
+        # A writer that gives its log up may leave a segment in the tombstone's place.
+        void = {Name(one.writer, one.end) for one in decoded if isinstance(one, entries.Fence)}
         few = [name for name in names if copies[name] < least and not self._is_tombstone(name)]
+        few = [name for name in few if name not in void]
         self.require(not few or self.verdict, "lost copies are made again", few[:3])
 
     async def at_the_end(self):
