@@ -39,6 +39,9 @@ def expect(lines: bytes, /) -> None:
 def sleep_until(seconds: memoryview[Any], keep_gil: bool = False, /) -> None:
     """Sleep until this double on the monotonic clock, and replace it with the time of waking."""
 
+def yield_until(seconds: memoryview[Any], keep_gil: bool = False, /) -> None:
+    """The same, after all who wait for this core have had it. If that takes longer, no sleep."""
+
 def lift(level: memoryview[Any], value: float, /) -> None:
     """Set the first of two shared doubles, and wake those who wait for it. It uses the second."""
 

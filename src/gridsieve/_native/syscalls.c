@@ -39,11 +39,7 @@ static PyObject *set_slice(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* It keeps the GIL, since another thread of the process would only use up its turn. */
-static PyObject *yield_core(PyObject *module, PyObject *unused) {
-    sched_yield();
-    Py_RETURN_NONE;
-}
+static PyObject *core(PyObject *module, PyObject *unused) { return PyLong_FromLong(sched_getcpu()); }
 
 static PyObject *take_sigcont(PyObject *module, PyObject *unused) {
     sigset_t wanted;
@@ -79,7 +75,7 @@ static PyObject *waited_s(PyObject *module, PyObject *schedstat) {
 static PyMethodDef functions[] = {
     {"place", (PyCFunction)(void (*)(void))place, METH_FASTCALL, NULL},
     {"set_slice", set_slice, METH_VARARGS, NULL},
-    {"yield_core", yield_core, METH_NOARGS, NULL},
+    {"core", core, METH_NOARGS, NULL},
     {"take_sigcont", take_sigcont, METH_NOARGS, NULL},
     {"drops", drops, METH_O, NULL},
     {"sleeps", sleeps, METH_NOARGS, NULL},

@@ -6,7 +6,9 @@ def place(thread: int, cores: bytes, policy: int, /) -> None:
 def set_slice(thread: int, nanoseconds: int, /) -> None:
     """Ask that a thread keep a core that others want for so long. The kernel may refuse."""
 
-def yield_core() -> None: ...
+def core() -> int:
+    """The one on which the calling thread runs."""
+
 def take_sigcont() -> bool:
     """Whether that signal was pending, which it then no longer is."""
 

@@ -16,15 +16,11 @@ from gridsieve._native.udp import Port
 from gridsieve.control.message import Message
 from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.control.wire.packet import Packet, encode_packet
-from gridsieve.engine.live.processes import clock, status
+from gridsieve.engine.live.processes import clock, status, turns
 from gridsieve.engine.live.processes.affinity import (
     AWAY_ROUNDS,
-    FULL_ROUNDS,
-    MOST_YIELDS,
-    ROUNDS_PER_YIELD,
     STORE_PRIORITY,
     Affinity,
-    Overload,
     stand_aside,
     step_in,
 )
@@ -64,6 +60,8 @@ except PermissionError:
     may_raise = False
 print((may_raise, steps, os.sched_getaffinity(at), os.sched_getscheduler(at)))
 """
+PERIOD, TURN_S = 0.01, 1e-4
+ON_TIME, LATE, ROAMING = (0.1, False), (0.9, False), (0.1, True)
 # In the run's own session, so that the kernel gives neither a share of its own.
 HOG = "while kill -0 $PPID; do [ -e busy ] || sleep 0.05; done"
 
@@ -74,8 +72,8 @@ def places(*rounds, policy=os.SCHED_OTHER):
     def play():
         os.sched_setscheduler(0, policy, os.sched_param(0))
         affinity = Affinity(min(everywhere))
-        for arguments in rounds:
-            affinity.note(*arguments)
+        for lateness, roaming in rounds:
+            affinity.end_turn(0.0, PERIOD, lateness, roaming)
             yield os.sched_getaffinity(0), os.sched_getscheduler(0)
 
     everywhere = os.sched_getaffinity(0)
@@ -97,32 +95,93 @@ def away():
 
 def test_a_controller_leaves_its_core_only_while_it_is_late(home, away):
     guest = away[0], os.SCHED_BATCH
-    assert places([0.1], [0.9], *[[0.1]] * AWAY_ROUNDS) == [home, *[guest] * AWAY_ROUNDS, home]
+    assert places(ON_TIME, LATE, *[ON_TIME] * AWAY_ROUNDS) == [home, *[guest] * AWAY_ROUNDS, home]
 
 
-@pytest.mark.parametrize("overloaded", [False, True])
-def test_a_controller_is_not_pinned_beside_busy_programs(home, away, overloaded):
-    seen = places(*[[0.1, True, overloaded]] * 10, *[[0.1]] * AWAY_ROUNDS)
+def test_a_controller_is_not_pinned_beside_busy_programs(home, away):
+    seen = places(*[ROAMING] * 10, *[ON_TIME] * AWAY_ROUNDS)
     assert seen == [*[away] * (9 + AWAY_ROUNDS), home]
 
 
-def test_a_late_controller_keeps_to_its_core_while_no_other_has_room(home, away):
-    late, overloaded, guest = [2.0], [2.0, False, True], (away[0], os.SCHED_BATCH)
-    assert places(overloaded, late, overloaded, overloaded) == [home, guest, home, home]
+class Crowd:
+    """The controllers of the first core, on a made-up clock. ``watched`` is one of them."""
+
+    def __init__(self):
+        self.cores = turns.Cores(descriptor := memory_file("cores", turns.SIZE))
+        os.close(descriptor)
+        self.number, self.now = min(os.sched_getaffinity(0)), 100.0
+        self.watched = Affinity(self.number, self.cores)
+
+    def run(self, rounds, share=1.0, is_late=False, number=None):
+        """The others have so much of each round."""
+        core = self.cores.one(self.number if number is None else number)
+        for _ in range(rounds):
+            self.now += (1 - share) * PERIOD
+            for _ in range(round(share * PERIOD / TURN_S)):
+                self.now += TURN_S
+                core.count_turn(self.now, PERIOD, is_late)
+
+    def turn(self, lateness, roaming):
+        takes_turns = self.watched.end_turn(self.now, PERIOD, lateness, roaming)
+        return takes_turns, (os.sched_getaffinity(0), os.sched_getscheduler(0))
+
+
+def in_a_crowd(play):
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(lambda: list(play(Crowd()))).result()
+
+
+def test_all_on_a_full_core_take_turns_while_any_of_them_is_late(home):
+    def play(crowd):
+        for rounds, is_late in (20, False), (1, True), (200, True), (1, False), (2, False):
+            crowd.run(rounds, is_late=is_late)
+            yield crowd.turn(*ON_TIME)
+        yield crowd.turn(*LATE)
+
+    assert in_a_crowd(play) == [(one, home) for one in (False, True, True, True, False, True)]
+
+
+def test_a_late_turn_on_another_core_makes_nobody_take_turns(home):
+    def play(crowd):
+        crowd.run(20)
+        crowd.run(1, is_late=True, number=crowd.number + 1)
+        yield crowd.turn(*ON_TIME)
+
+    assert in_a_crowd(play) == [(False, home)]
+
+
+def test_controllers_leave_a_core_that_others_take_but_sit_out_a_stall(home, away):
+    def play(crowd):
+        crowd.run(30)
+        crowd.run(3, share=0.0)
+        yield crowd.turn(3.0, True)
+        crowd.run(8, share=0.1, is_late=True)
+        yield crowd.turn(3.0, True)
+        crowd.run(8)
+        yield crowd.turn(*ROAMING)
+
+    assert in_a_crowd(play) == [(True, home), (False, away), (False, home)]
+
+
+def test_cores_count_as_full_when_a_run_starts(home):
+    def play(crowd):
+        crowd.cores.fill(crowd.now)
+        yield crowd.turn(*LATE)
+
+    assert in_a_crowd(play) == [(True, home)]
+
+
+@pytest.mark.parametrize("ahead_s", [-1.0, 0.02])
+def test_a_turn_in_the_ring_never_comes_before_its_round(ahead_s):
+    shared, _ = shared_memory(40)
+    due = time.monotonic() + ahead_s
+    shared.set(due - 5 * PERIOD, PERIOD)
+    shared.take_turns(5.0)
+    assert time.monotonic() >= due - 1e-6
 
 
 def test_a_policy_that_the_user_chose_is_kept():
-    assert {policy for _, policy in places([0.1], [0.9], policy=os.SCHED_IDLE)} == {os.SCHED_IDLE}
-
-
-def test_a_host_is_overloaded_at_its_start_and_while_every_core_is_behind():
-    overload = Overload([4, 4, 7, 7], 100)
-    assert overload.until == 100 + FULL_ROUNDS
-    for round in range(200, 210):
-        overload.see(round, [9.0, 9.0, 0.0, 0.0, 9.0])  # one core, and a plant
-    assert overload.until < 200
-    overload.see(210, [0.0, 0.0, 0.0, 1.0, 0.0])
-    assert overload.until == 209 + FULL_ROUNDS
+    assert {policy for _, policy in places(ON_TIME, LATE, policy=os.SCHED_IDLE)} == {os.SCHED_IDLE}
 
 
 @pytest.mark.parametrize("strict", [False, True])
@@ -133,18 +192,6 @@ def test_where_and_how_soon_a_stores_thread_runs(home, away, allowed, strict):
     assert allowed or not may_raise
     assert steps == (STORE_PRIORITY if may_raise else 0)
     assert tuple(place) == (home if may_raise else (home[0], os.SCHED_OTHER) if strict else away)
-
-
-@pytest.mark.parametrize(("pinned", "strict"), [(True, True), (True, False), (False, True)])
-def test_a_late_controller_yields_through_a_peak_and_seldom_after(pinned, strict):
-    def play():
-        affinity = Affinity(min(os.sched_getaffinity(0)) if pinned else None, strict)
-        for lateness, rounds in (0.1, 1000), (0.9, MOST_YIELDS), (0.9, 5 * ROUNDS_PER_YIELD):
-            yield sum(affinity.end_turn(lateness) for _ in range(rounds))
-
-    with ThreadPoolExecutor(1) as thread:
-        seen = thread.submit(list, play()).result()
-    assert seen == ([0, MOST_YIELDS, 5] if pinned and strict else [0, 0, 0])
 
 
 @pytest.mark.parametrize("at_home", [True, False])

@@ -15,7 +15,6 @@ import pytest
 from gridsieve.engine.live.lag import Laggards, LagWatch
 from gridsieve.engine.live.layout import Layout
 from gridsieve.engine.live.processes import clock, status
-from gridsieve.engine.live.processes.affinity import Overload
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
 from gridsieve.engine.live.processes.link_end import LinkEnd
 from gridsieve.engine.live.processes.lockstep import FarControllers, FarPlant, Lockstep, Outlet
@@ -146,7 +145,7 @@ class Host:
         shared = self.clock, self.pages, worker
         ends = [end for plant in far for end in plant.ends]
         port = partial(self.cell.receive, index, worker), partial(self.cell.send, index, addresses)
-        monitor = Monitor(*shared, *port, self.observer, ends, Overload([], first))
+        monitor = Monitor(*shared, *port, self.observer, ends)
         monitor.lockstep = Lockstep(*shared, self.observer, mates, phases, far)
         monitor.heartbeats = Heartbeats(index, first, slots, b"key", self.observer, mates)
         monitor.send_setpoints = self._outlet(addresses)

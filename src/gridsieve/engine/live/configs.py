@@ -223,7 +223,6 @@ class Configs:
             ],
             peers={at: self._address(at, layout.monitors[at]) for at in others},
             heartbeat_key=part.key(f"{part.cell} heartbeats"),
-            cores=self.cores,
             far_holds=far if part.waits and others else None,
             phases={plant.worker: plant.phase for plant in layout.plants_on(part.host)},
         )

@@ -7,35 +7,37 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve._native import syscalls
+from gridsieve.engine.live.processes.turns import TURN_NS, Cores
 
 LATE: Final = 0.4  # of a round
 AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
-CROWDED_ROUNDS: Final = 3.0  # one worker so late, while a core has room, means other busy programs
+CROWDED_ROUNDS: Final = 3.0  # one worker so late, on a core with room, means other busy programs
 ROAMING_ROUNDS: Final = 300  # for which none is pinned after that
-TURN_NS: Final = 1_000_000  # fits nearly any round; a longer one gives busy programs too much
-MOST_YIELDS: Final = 10  # in a row: about the rounds from a lie to its last isolation
-ROUNDS_PER_YIELD: Final = 16  # after those: lasting turns double a full core's misses
 STORE_PRIORITY: Final = 15  # steps of niceness
 STORE_SLICE_NS: Final = 100_000  # the shortest that Linux allows
-FULL_ROUNDS: Final = 20  # a core has no room for so long after one of its controllers was behind
+_PLANT_PRIORITY: Final = 10
+_PLANT_SLICE_NS: Final = 300_000
 _SAME_POLICY: Final = -1
 # Bound once, so that compiled callers look nothing up.
 _place: Final = syscalls.place
-_yield_core: Final = syscalls.yield_core
+_core: Final = syscalls.core
 
 
 @final
 class Affinity:
-    """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
+    """Keeps the calling thread on one core, where its memory stays cached.
 
     It is a batch task: it waits its turn on waking, and so cuts no other's round in two.
 
-    A core that is slower than the rest, or that serves the disk, makes some of its controllers
-    late. Those then run wherever there is room, until they have been on time again. Beside busy
-    programs all roam, since the scheduler can keep one that is pinned waiting for many rounds.
+    Where the run's controllers fill its core, they stay, and take turns once one of them is late.
+    Elsewhere, one that is late has lost its core to something else, and runs wherever there is
+    room until it has been on time again. Beside busy programs all of those roam, since the
+    scheduler can keep one that is pinned waiting for many rounds.
+
+    ``cores`` is given in strict time.
     """
 
-    def __init__(self, core: int | None, strict: bool = False) -> None:
+    def __init__(self, core: int | None, cores: Cores | None = None) -> None:
         anywhere = os.sched_getaffinity(0)
         self._usual = os.sched_getscheduler(0) == os.SCHED_OTHER  # a user's own policy stays
         self._has_core = core is not None
@@ -44,47 +46,53 @@ class Affinity:
         self._away: i64 = 0  # rounds left
         self._is_home = False
         self._competes = True  # with busy programs, and so is no batch task
-        self._takes_turns = strict and core is not None and self._usual
-        self._credit: i64 = 0  # in rounds. A yield in the warm-up would delay round 0.
-        if self._takes_turns:
+        self._cores = cores
+        self._own = None if core is None or cores is None else cores.one(core)
+        self.is_full = False  # its own core, as of its last turn
+        if self._own is not None and self._usual:
             syscalls.set_slice(0, TURN_NS)
+        self.stay()
+
+    def end_turn(self, now: float, period: float, lateness: float, roaming: bool) -> bool:
+        """Call this after each round, with the part of a round by which it was late.
+
+        True if it is to go behind all others that want its core.
+        """
+        own, is_late, takes_turns = self._own, lateness > LATE, False
+        if own is not None and self._cores is not None:
+            here = own if self._is_home else self._cores.one(_core())
+            here.count_turn(now, period, is_late)
+            if here is not own:
+                own.read()
+            self.is_full = own.is_full(now, period)
+            takes_turns = self.is_full and self._usual and own.is_behind(now, period)
+        self._away = AWAY_ROUNDS if roaming or is_late else self._away - 1
+        if self.is_full or self._away <= 0:
+            self.stay()
+        else:
+            self._move(False, roaming or self._competes)
+        return takes_turns
+
+    def stay(self) -> None:
+        """Where time waits, this is all that a round calls for."""
+        self._away = 0
         self._move(True, False)
 
-    def end_turn(self, lateness: float) -> bool:
-        """In strict time, have a core shared by turns at a peak. Call this last in a round.
-
-        Linux shares it by time. After one dear round, such as an accuser's, a controller would
-        wait until all others had used as much, and so would a sync. Recent kernels count a turn
-        that ends in a yield as a whole slice. journal/taking-turns.md has the figures.
-        """
-        self._credit = min(self._credit + 1, i64(MOST_YIELDS * ROUNDS_PER_YIELD))
-        yields = lateness > LATE and self._takes_turns and self._credit >= ROUNDS_PER_YIELD
-        if yields:
-            self._credit -= ROUNDS_PER_YIELD
-            _yield_core()
-        return yields
-
-    def note(self, lateness: float, roaming: bool = False, overloaded: bool = False) -> None:
-        """Call this after each round, with the part of a round by which it was late."""
-        is_late = lateness > LATE and not overloaded
-        if roaming or is_late:
-            self._away = AWAY_ROUNDS
-        elif overloaded:
-            self._away = 0
-        else:
-            self._away -= 1
-        is_home = self._away <= 0
-        competes = roaming or (self._competes and not is_home)
-        if is_home != self._is_home or competes != self._competes:
-            self._move(is_home, competes)
-
     def _move(self, is_home: bool, competes: bool) -> None:
+        if is_home == self._is_home and competes == self._competes:
+            return
         policy = _SAME_POLICY
         if competes != self._competes and self._usual:
             policy = os.SCHED_OTHER if competes else os.SCHED_BATCH
         if self._has_core:
             _place(0, self._home if is_home else self._anywhere, policy)
         self._is_home, self._competes = is_home, competes
+
+
+def go_first() -> None:
+    """Many controllers wait for a plant or a monitor, so those get a core before them."""
+    if not _raise_priority(0, _PLANT_PRIORITY):
+        syscalls.set_slice(0, _PLANT_SLICE_NS)
 
 
 def put_first(thread: int, core: int | None, strict: bool) -> None:
@@ -140,24 +148,3 @@ def _raise_priority(thread: int, steps: int) -> bool:
     except OSError:
         return False
     return True
-
-
-@final
-class Overload:
-    """Tells a host that has too much work from one core that is slow.
-
-    While no core has room, the kernel heaps roaming controllers unevenly on the cores, and those
-    on the fullest lose many rounds in a row. So they must stay where they were dealt.
-    """
-
-    def __init__(self, cores: list[int], first: i64) -> None:
-        """``cores`` is by worker. The start-up is the busiest time, so all begin full."""
-        self._cores = cores
-        self._behind_at = {core: int(first) for core in cores}
-        self.until: i64 = first + FULL_ROUNDS  # the first round in which some core has room
-
-    def see(self, round: i64, behind: list[float]) -> None:
-        for worker, core in enumerate(self._cores):
-            if behind[worker]:
-                self._behind_at[core] = round
-        self.until = min(self._behind_at.values(), default=0) + FULL_ROUNDS

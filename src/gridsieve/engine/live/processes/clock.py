@@ -29,14 +29,13 @@ _FIRST: Final = 3
 _END: Final = 4
 _ORDERS: Final = 5
 _ROAMING: Final = 6
-_OVERLOADED: Final = 7
-_WAITS: Final = 8
-_SHUNNED: Final = 9
-_FLOOR: Final = 10
-_APART: Final = 11
-_DEALS: Final = 12
-_PAUSED: Final = 13
-_CELLS: Final = 14
+_WAITS: Final = 7
+_SHUNNED: Final = 8
+_FLOOR: Final = 9
+_APART: Final = 10
+_DEALS: Final = 11
+_PAUSED: Final = 12
+_CELLS: Final = 13
 SIZE: Final = 8 * _CELLS
 # The cells of each hold, which follow those.
 _LIMIT: Final = 0  # the position that time may reach; the next cell is for waking
@@ -53,6 +52,7 @@ _JUST_BEFORE: Final = 1e-6  # of a round
 # Bound once, so that compiled callers look nothing up.
 _copy: Final = memory.copy
 _sleep_until: Final = memory.sleep_until
+_yield_until: Final = memory.yield_until
 _sleep_below: Final = memory.sleep_below
 
 
@@ -82,7 +82,6 @@ class SharedClock:
         self.end: i64 = 0  # the first round that is not to be run
         self.orders: i64 = 0  # how many bytes the file of orders holds
         self.roaming: i64 = 0  # the round until which no controller is to be pinned
-        self.overloaded: i64 = 0  # the round until which no core has room for a late one
         self.deals: i64 = 0  # how often the launcher has dealt the cores
         self.waits = False  # whether the holds count
         self.shunned: i64 = 0  # a bit for the seat of each host to which nothing is to be sent
@@ -115,9 +114,6 @@ class SharedClock:
 
     def set_roaming(self, round: int) -> None:
         self._store(_ROAMING, round)
-
-    def set_overloaded(self, round: int) -> None:
-        self._store(_OVERLOADED, round)
 
     def count_deal(self) -> None:
         self._store(_DEALS, int(self._shared[_DEALS]) + 1)
@@ -220,6 +216,16 @@ class SharedClock:
             elif not self._has_own:
                 due = max(due, self._time[0] + (round - self.reached) / CATCH_UP * self.period)
 
+    def take_turns(self, round: float) -> None:
+        """Before a wait in strict time: go behind all who want this core, unless the round is due.
+
+        While that takes longer than the wait would, it needs no timer.
+        """
+        due = self.epoch + round * self.period
+        if due > self._time[0]:
+            self._time[0] = due
+            _yield_until(self._time_view, self.alone)
+
     def wall(self) -> float:
         """The position that the wall clock has due, however far time is behind."""
         return (self.now() - self.epoch) / self.period
@@ -245,7 +251,7 @@ class SharedClock:
             if self.epoch + self.period == cells[2]:
                 self.first, self.end = i64(cells[_FIRST]), i64(cells[_END])
                 self.orders, self.roaming = i64(cells[_ORDERS]), i64(cells[_ROAMING])
-                self.overloaded, self.waits = i64(cells[_OVERLOADED]), cells[_WAITS] != 0.0
+                self.waits = cells[_WAITS] != 0.0
                 self.shunned, self.deals = i64(cells[_SHUNNED]), i64(cells[_DEALS])
                 self.floor = cells[_FLOOR] if cells[_FLOOR] > 0.0 else -math.inf
                 return

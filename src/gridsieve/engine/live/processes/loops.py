@@ -42,6 +42,7 @@ from gridsieve.engine.live.processes.status import (
     StatusPages,
 )
 from gridsieve.engine.live.processes.stopwatch import CostMeter, Stopwatch
+from gridsieve.engine.live.processes.turns import Cores
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node import footprint
 from gridsieve.engine.node.node import UDP_LIMIT, Node
@@ -95,6 +96,7 @@ class ControllerLoop:
     """``obey`` gets the size of the file of orders whenever that has grown, and the round.
 
     ``dropped`` counts the datagrams that its socket has had no room for.
+    ``cores`` is given in strict time.
     """
 
     def __init__(
@@ -108,11 +110,11 @@ class ControllerLoop:
         phase: float,
         lines: int,
         dropped: Callable[[], int],
-        strict: bool = False,
+        cores: Cores | None = None,
     ) -> None:
         self._clock = clock
         self._dropped = dropped
-        self._affinity = Affinity(core, strict)
+        self._affinity = Affinity(core, cores)
         self._page = page
         self._lag = Lag(page, 0)
         self._go_home: Callable[[], None] = Home(page, 0, core).follow
@@ -155,8 +157,12 @@ class ControllerLoop:
         self.stopwatch.post_cpu()
         unthreaded = threading.active_count() == 1
         drops = self._dropped()
+        takes_turns = False
         while round < end:
             clock.alone = unthreaded and node.is_idle()
+            if takes_turns:
+                clock.take_turns(float(round) + phase)
+                takes_turns = False
             clock.wait(float(round) + phase)
             if round >= clock.end:
                 break
@@ -178,8 +184,6 @@ class ControllerLoop:
                 skipped = max(0, i64(clock.position() - phase) - round)
             began = clock.began(float(round + skipped) + phase)
             waited = (clock.woke - began) / clock.period  # for a core, in rounds
-            if not clock.waits:
-                self._lag.note(skipped + i64(waited))
             stride = i64(1) if clock.waits else stride_for(float(skipped) + waited)
             if skipped and (drops < 0 or self._dropped() != drops):  # under 0: not known
                 drops, until = self._dropped(), round + skipped + 1
@@ -229,8 +233,11 @@ class ControllerLoop:
             node.finish(round, max(0.0, now - due) * 1000.0)
             self.tape.end()
             lateness = float(skipped) + behind_s / period
-            stays = clock.waits or round < clock.overloaded
-            self._affinity.note(lateness, round < clock.roaming, stays)
+            if clock.waits:
+                self._affinity.stay()
+            else:
+                takes_turns = self._affinity.end_turn(now, period, lateness, round < clock.roaming)
+                self._lag.note(i64(0) if self._affinity.is_full else skipped + i64(waited))
             if node.is_isolating():
                 over = max(due + period, began + _SHORTEST_ROUND * period)
                 self._await_sync(node, writer, round, over)
@@ -242,7 +249,6 @@ class ControllerLoop:
                 if walk.step():
                     memory.expect(walk.lines)
                     walk, self._survey_at = None, count + _SURVEY_ROUNDS
-            self._affinity.end_turn(lateness)
             if clock.deals != deals:
                 deals = clock.deals
                 self._go_home()

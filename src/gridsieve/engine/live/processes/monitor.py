@@ -14,7 +14,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.engine.live.processes import heartbeats, wires
-from gridsieve.engine.live.processes.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overload
+from gridsieve.engine.live.processes.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
 from gridsieve.engine.live.processes.link_end import LinkEnd
@@ -43,14 +43,12 @@ class Monitor:
         send: wires.Send,
         observer: Observer,
         ends: list[LinkEnd],
-        overload: Overload,
     ) -> None:
         self._clock = clock
         self._pages = pages
         self._worker = worker
         self._observer = observer
         self.ends = ends
-        self._overload = overload
         self._by_number = {int(end.link.number): end for end in ends}
         self._waited_s = kernel.waited_s(os.getpid())  # for a core, before its last beat
         self._receive = receive
@@ -162,7 +160,8 @@ class Monitor:
     def _look(self, beat: i64, round: i64) -> None:
         if self.repins and round >= self._look_at:
             self._look_at = round + _LOOK_ROUNDS
-            self._repin(round, self._pages.take(BEHIND))
+            if max(self._pages.take(BEHIND)) >= CROWDED_ROUNDS:
+                self._clock.set_roaming(round + ROAMING_ROUNDS)
         if self.heartbeats is not None:
             self.heartbeats.review(beat if self.lockstep is None else round, False)
 
@@ -171,11 +170,3 @@ class Monitor:
             self.heartbeats.review(self._clock.end - 1, True)
         self._pages.set(self._worker, DONE, float(rounds))
         return rounds
-
-    def _repin(self, round: i64, behind: list[float]) -> None:
-        worst, overload = max(behind), self._overload
-        if worst:
-            overload.see(round, behind)
-            self._clock.set_overloaded(overload.until)
-        if worst >= CROWDED_ROUNDS and round >= overload.until:
-            self._clock.set_roaming(round + ROAMING_ROUNDS)

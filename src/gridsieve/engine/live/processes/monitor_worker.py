@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from gridsieve.engine.live.processes.affinity import Overload
+from gridsieve.engine.live.processes.affinity import go_first
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
@@ -25,7 +25,6 @@ from gridsieve.engine.live.processes.worker import (
     LinkConfig,
     Shared,
     connect,
-    go_first,
     play_warm_up,
     wait_for,
 )
@@ -50,7 +49,6 @@ class MonitorConfig(NamedTuple):
     ends: list[LinkEndConfig]
     peers: dict[int, Address]  # the monitors of the other hosts of its cell
     heartbeat_key: bytes
-    cores: list[int]  # of the controllers, by worker; none if they are not pinned
     far_holds: list[Hold] | None  # of plants elsewhere, where time waits for other hosts
     phases: dict[int, float]  # of the plant processes here, by worker number
     phase: float = 0.0
@@ -63,21 +61,18 @@ class MonitorConfig(NamedTuple):
         port, _ = connect(birth, shared, addresses)
         observer = shared.observer(birth.worker)
 
-        def monitor(observer: Observer, first: int | None) -> Monitor:
-            ends = [config.end(slot, first is None) for slot, config in enumerate(self.ends)]
-            overload = Overload(self.cores, first or 0)
-            return Monitor(
-                clock, pages, birth.worker, port.receive, port.send, observer, ends, overload
-            )
+        def monitor(observer: Observer, is_warm_up: bool) -> Monitor:
+            ends = [config.end(slot, is_warm_up) for slot, config in enumerate(self.ends)]
+            return Monitor(clock, pages, birth.worker, port.receive, port.send, observer, ends)
 
         if shared.warm_up:
             play_warm_up(
-                pages, birth.worker, shared, monitor(Observer(len, shared.address), None).run
+                pages, birth.worker, shared, monitor(Observer(len, shared.address), True).run
             )
         pages.set(birth.worker, STAGE, WARM)
         wait_for(birth.gate)
         now = math.floor(clock.position())  # the clocks are to agree before the first round
-        real = monitor(observer, clock.first)
+        real = monitor(observer, False)
         real.repins = not clock.waits
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}

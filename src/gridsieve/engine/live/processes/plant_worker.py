@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.processes.affinity import go_first
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.lockstep import FarControllers, Outlet
 from gridsieve.engine.live.processes.loops import PlantLoop, Terminal
@@ -24,7 +25,6 @@ from gridsieve.engine.live.processes.worker import (
     Shared,
     calm,
     connect,
-    go_first,
     no_orders,
     play_warm_up,
     tell_read,

@@ -4,11 +4,9 @@ The warm-up is a few rounds with throwaway controllers, plants and keys. It take
 that follow a fork before round 0 and not in it, and it measures what a round costs.
 """
 
-import os
 import select
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,6 +58,7 @@ class Shared(NamedTuple):
 
     clock: int
     pages: int
+    cores: int
     spool: int
     orders: int
     warm_up_gate: int  # even without a warm-up it opens, once the key tables are filled
@@ -70,7 +69,8 @@ class Shared(NamedTuple):
     address: str  # of a run's only host
 
     def descriptors(self) -> list[int]:
-        return [self.clock, self.pages, self.spool, self.orders, self.warm_up_gate, self.start_gate]
+        gates = self.warm_up_gate, self.start_gate
+        return [self.clock, self.pages, self.cores, self.spool, self.orders, *gates]
 
     def observer(self, writer: int) -> Observer:
         return Observer(Ring(self.spool, self.observers[writer]).append, self.address)
@@ -109,12 +109,6 @@ def tell_read(observer: Observer, name: str, orders: list[Order], round: int) ->
 
 def no_orders(size: int, round: int) -> None:
     """A warm-up has none."""
-
-
-def go_first() -> None:
-    """Many controllers wait for a plant or a monitor, so those get a core first, where allowed."""
-    with suppress(PermissionError):
-        os.nice(-10)
 
 
 def calm(part: Scenario) -> Scenario:
