@@ -91,13 +91,20 @@ static void open_heap(void) {
 #endif
 }
 
-/* Linux gives adjacent pages only as a huge one. MADV_FREE of a part splits that, so that the rest
- * is really freed. */
-static PyObject *join_pages(PyObject *module, PyObject *unused) {
-    size_t kept = (heap.used + RUN - 1) & -(size_t)RUN;
+/* Linux gives adjacent pages only as a huge one. Collapsing small ones later would take a lock that
+ * all processes share, and interrupt every core. */
+static PyObject *reserve_pages(PyObject *module, PyObject *unused) {
+    if (heap.region == NULL) open_heap();
     if (heap.region == NULL || madvise(heap.region, REGION, MADV_HUGEPAGE)) Py_RETURN_NONE;
-    madvise(heap.region, REGION, MADV_COLLAPSE);
+    *(volatile char *)heap.region = 0;
     madvise(heap.region, REGION, MADV_NOHUGEPAGE);
+    Py_RETURN_NONE;
+}
+
+/* MADV_FREE of a part splits a huge page, so that the rest is really freed. */
+static PyObject *trim_pages(PyObject *module, PyObject *unused) {
+    size_t kept = (heap.used + RUN - 1) & -(size_t)RUN;
+    if (heap.region == NULL) Py_RETURN_NONE;
     madvise(heap.region + kept, REGION - kept, MADV_FREE);
     madvise(heap.region + kept, REGION - kept, MADV_DONTNEED);
     Py_RETURN_NONE;

@@ -26,8 +26,11 @@ def append(
 def pack_objects() -> None:
     """Have this process make its next objects side by side, and not in the gaps of older ones."""
 
-def join_pages() -> None:
-    """Move those that it has made to physically adjacent pages, if the kernel can."""
+def reserve_pages() -> None:
+    """Before the first ``pack_objects``: take adjacent pages for those, if the kernel has them."""
+
+def trim_pages() -> None:
+    """Give back those that are still unused."""
 
 def add_lines(lines: bytes, objects: list[object], arrays: list[memoryview], /) -> bytes:
     """A longer list of cache lines: also the heads of these objects, and all of these arrays."""

@@ -413,6 +413,7 @@ import random
 from gridsieve._native import memory
 
 older = [bytearray(b"old") for _ in range(100)]
+memory.reserve_pages()
 memory.pack_objects()
 first = [bytes([n]) * 100 for n in range(200)]
 assert max(map(id, first)) - min(map(id, first)) < 200 * 200
@@ -426,7 +427,7 @@ for turn in range(20_000):  # in all, far more than the region holds
     if turn == 500:
         memory.pack_objects()
     if turn % 4000 == 300:
-        memory.join_pages()
+        memory.trim_pages()
 assert all(one == copy for one, copy in pairs)
 assert first == [bytes([n]) * 100 for n in range(200)]
 """

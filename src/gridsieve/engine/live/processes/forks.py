@@ -34,6 +34,8 @@ def become(plan: Plan, birth: Birth, parent: int, kept: list[int]) -> NoReturn:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if birth.worker < len(plan.holds):
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            if plan.shared.warm_up and birth.restart is None:
+                memory.reserve_pages()
             memory.pack_objects()
         if child.customized:
             kernel.found_family()

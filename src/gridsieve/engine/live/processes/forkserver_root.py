@@ -17,6 +17,7 @@ from gridsieve import plugins
 from gridsieve.engine.live.processes import forks
 from gridsieve.engine.live.processes.forkserver import ForkServer
 from gridsieve.engine.live.processes.plan import Plan
+from gridsieve.engine.live.processes.worker import wait_for
 from gridsieve.engine.node import footprint
 from gridsieve.errors import SimulatorError
 from gridsieve.system import kernel, processes, threads
@@ -24,12 +25,12 @@ from gridsieve.system.children import die_with
 
 
 def main() -> None:
-    """The arguments are the launcher's process id and a descriptor that holds the plan."""
+    """The arguments are the launcher's process id, a file for the plan, and a gate for that."""
     processes.claim_interpreter()
-    _start(int(sys.argv[1]), int(sys.argv[2]))
+    _start(*map(int, sys.argv[1:]))
 
 
-def main_in_fork(launcher: int, planned: int) -> None:
+def main_in_fork(launcher: int, planned: int, gate: int) -> None:
     """Begin as a fresh interpreter would: with plain streams, and no library's many threads."""
     signal.set_wakeup_fd(-1)
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
@@ -37,10 +38,10 @@ def main_in_fork(launcher: int, planned: int) -> None:
     sys.stdout = sys.stderr = open(2, "w", 1, errors="backslashreplace", closefd=False)  # noqa: SIM115
     threads.limit_openmp()
     threads.limit_openblas()
-    _start(launcher, planned)
+    _start(launcher, planned, gate)
 
 
-def _start(launcher: int, planned: int) -> None:
+def _start(launcher: int, planned: int, gate: int) -> None:
     """A fork takes milliseconds, so several servers share the workers, each island's too."""
     die_with(launcher)
     gc.disable()
@@ -48,6 +49,8 @@ def _start(launcher: int, planned: int) -> None:
         signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # a caller may have it ignored
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
+    wait_for(gate)
+    os.close(gate)
     with open(planned, "rb") as file:
         plan: Plan = pickle.load(file)
     sys.path[:] = plan.import_path

@@ -3,12 +3,17 @@
 They follow from public keys alone. Each controller still makes every check itself.
 """
 
+import errno
 import mmap
+import os
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from gridsieve._native import curve
 from gridsieve.control.wire import seal
 from gridsieve.system.processes import memory_file
+
+_THREADS = 4  # so many fill the tables while a fork server starts
 
 
 class KeyTables(NamedTuple):
@@ -24,11 +29,15 @@ class KeyTables(NamedTuple):
 
     def fill(self) -> None:
         """This may go on while the workers start, but must be done before they check anything."""
-        with open(self.descriptor, "wb", closefd=False) as file:
-            for key in self.public_keys:
-                table = curve.tabulate(key)
-                assert table is not None, "commissioning makes only good keys"
-                file.write(table)
+        with ThreadPoolExecutor(_THREADS) as pool:
+            list(pool.map(self._fill_share, range(_THREADS)))
+
+    def _fill_share(self, first: int) -> None:
+        for place in range(first, len(self.public_keys), _THREADS):
+            table = curve.tabulate(self.public_keys[place])
+            assert table is not None, "commissioning makes only good keys"
+            if os.pwrite(self.descriptor, table, place * curve.TABLE_BYTES) < len(table):
+                raise OSError(errno.ENOMEM, os.strerror(errno.ENOMEM))
 
     def lend(self) -> None:
         """To this process and those that it forks."""
