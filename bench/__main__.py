@@ -31,6 +31,7 @@ SECTIONS: dict[str, Callable[[Bench], None]] = {
     "islands": virtual.islands,
     "scaling": virtual.scaling,
     "commands": commands.tenfold,
+    "folders": commands.tenfold_live,
     "endurance": memory.endurance,
 }
 ONCE = "endurance"

@@ -20,6 +20,14 @@ def timed(call: Callable[..., Any], *arguments: object, **options: object) -> An
     return result
 
 
+def step(scenario: Any, out: Path) -> None:
+    """All rounds, with one node as a detector that finds nothing."""
+    sim = gridsieve.start(scenario, out, agents={scenario.islands[0].nodes[0]: "detector"})
+    while not sim.is_over:
+        sim.step()
+    timed(sim.finish)
+
+
 if __name__ == "__main__":
     source, out = map(Path, sys.argv[1:])
     scenario = timed(gridsieve.load, source)
@@ -31,3 +39,5 @@ if __name__ == "__main__":
     timed(run.figure)
     timed(run.report)
     timed(gridsieve.compare, run, out=out / "compare")
+    if hasattr(gridsieve, "start"):  # an old release cannot
+        timed(step, scenario, out / "stepped")

@@ -1,6 +1,7 @@
 """Every command, and the main calls of the API, on a small input and on one ten times as large."""
 
 import os
+import secrets
 import signal
 import time
 from pathlib import Path
@@ -17,6 +18,7 @@ CONTROLLERS, LIVE_CONTROLLERS, SEEDS, TRIALS = 160, 16, 10, 10
 STUDY_CONTROLLERS, STUDY_TRIALS, STUDY_SEEDS = 6, 2, 1
 
 SIZES = {"small": 1, "tenfold": 10}
+LIVE_ROUNDS, KILLED_AFTER_S = 500, 4
 REFUSED, REFUSAL_S = (2,), 2
 LOAD_STEP = '{do = "load", nodes = ["i0/0"], scale = 1.1}'
 
@@ -110,3 +112,40 @@ def _operator(bench: Bench, watch: Stopwatch, scale: int) -> None:
     ran = trial.run(bench, f"open-ended, {watch.size}", scenario, "--open-ended", watch=operate)
     if (ran.folder / "tape").exists():  # an old release has none
         watch.time("replay", ran.folder, "--out", bench.folder(), "--no-report")
+
+
+def tenfold_live(bench: Bench) -> None:
+    """The same for five seconds of a live run in each way, and for what takes its folder."""
+    os.environ["GRIDSIEVE_SECRET"] = secrets.token_hex()
+    for size, scale in SIZES.items():
+        _live(bench, Stopwatch(bench, size), scale)
+
+
+def _live(bench: Bench, watch: Stopwatch, scale: int) -> None:
+    scenario = fleets.working(LIVE_CONTROLLERS * scale, LIVE_ROUNDS, bench.seed, uneven=True)
+    source, run = bench.write(scenario), bench.folder()
+    watch.time("run", source, "--out", run, "--no-report", name="run, live")
+    watch.time("verify", run, name="verify, live")
+    watch.time("report", run, name="report, live")
+    watch.time("gather", _killed(bench, source), "--no-report", name="gather, live", allowed=(3,))
+    if not (run / "tape").exists():  # an old release has none of the rest
+        return
+    replay = "replay", run, "--no-report", "--out"
+    watch.time(*replay, bench.folder(), name="replay, 5 s")
+    watch.time(*replay, bench.folder(), "--trace", "i0/0", name="replay --trace")
+    again = "run", source, "--no-report", "--out"
+    watch.time(*again, _killed(bench, source, "--resume"), "--resume", name="run --resume")
+    watch.time(*again, bench.folder(), "--store", bench.folder(), name="run --store")
+
+
+def _killed(bench: Bench, source: Path, *options: str) -> Path:
+    """The folder of a live run that was killed a second before its end."""
+    out = bench.folder()
+
+    def kill(pid: int) -> None:
+        if time.time() > (trial.started_unix(out) or time.time()) + KILLED_AFTER_S:
+            os.kill(pid, signal.SIGKILL)
+
+    words = "run", source, "--out", out, *options
+    processes.run(bench.command, *words, watch=kill, allowed=(-signal.SIGKILL,))
+    return out
