@@ -18,3 +18,15 @@ The warm-up also ran as if each worker took 1 ms, so that the network's work wou
 A host whose time waits measures no slowdown and shares no island, so it now warms up at once and at the pace of one machine: 0.6 s by the same formula.
 
 About 2 s of CPU on host 0 still grow with the fleet: loading, the checks and the text. No real start of 10,000 is behind these figures.
+
+## One host of 1,000
+
+[The account](where-a-squall-goes.md#the-start-and-the-end) has the phases. A controller spent 30 ms of CPU before round 0: 7 in the warm-up, 6 in joining its heap's pages, 5 on its store, 4 on the fork and its config, and 3 in the drill.
+
+| change | why |
+|---|---|
+| The heap begins on a huge page, and is not collapsed into one later. | The last phase took 1.7 s for 0.7 s of work on each core. I infer that `MADV_COLLAPSE` makes all queue for one lock. It costs about 1 MB in each controller until the warm-up ends. |
+| The fork server starts before the configs are written. | Its imports take about as long as those. |
+| Four threads fill the key tables. | One took 1.3 s, and the forks were done by then. |
+
+Together, on 16 cores of a noisy machine, 7.1, 7.2 and 7.7 s became 5.3, 5.3 and 5.9. They were not timed apart.

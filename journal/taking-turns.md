@@ -1,6 +1,6 @@
 # Who gets a full core in a storm
 
-This continues [the storm](the-storm.md). **The targets are still missed:** where 83 controllers share a core, the median isolation takes 2 rounds or more.
+This continues [the storm](the-storm.md). **The targets are still missed:** where 83 controllers share a core, the median isolation takes 2 rounds or more. [A ring of turns](a-ring-of-turns.md) has since replaced what was chosen here.
 
 ## Why one controller lost over 10 rounds
 
