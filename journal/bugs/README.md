@@ -99,6 +99,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [Another host's log passed for a changed input](another-hosts-log-passed-for-a-changed-input.md)
 - [A write to MinIO failed after a refused one](a-write-to-minio-failed-after-a-refused-one.md)
 - [Host 0 exited before the parts that it had started](host-0-exited-before-its-parts.md)
 - [A host that wakes from a suspend dates an isolation before the lie](a-host-that-had-slept-dates-an-isolation-too-early.md)

@@ -231,6 +231,27 @@ def test_the_log_of_an_earlier_run_bars_no_rejoin(
     first.ends(0, 1)
 
 
+TELLS_LAST = """
+import asyncio
+from gridsieve.engine.cluster import inputs
+async def settle(self, member, *given, real=inputs.Inputs.settle, **more):
+    while not inputs._tellers(member.ledger):
+        await asyncio.sleep(0.05)
+    await asyncio.sleep(0.5)
+    await real(self, member, *given, **more)
+inputs.Inputs.settle = settle
+"""
+
+
+def test_a_log_that_another_host_empties_is_no_changed_input(part, write, tmp_path, patched):
+    write(scenario(40, islands=2))
+    (tmp_path / "mine.py").write_text(LOGGER.format('open("log.txt", "w").close()'))
+    (tmp_path / "log.txt").write_text("earlier")
+    options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
+    for host in part(0, 2, *options), part(1, 2, *options, env=patched(TELLS_LAST)):
+        host.ends(0)
+
+
 @pytest.mark.parametrize(
     ("option", "mode"), [("model/gains", "a"), ("model", "a+")], ids=["named", "in a folder"]
 )

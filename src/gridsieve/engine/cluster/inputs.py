@@ -79,10 +79,13 @@ class Inputs:
         await asyncio.to_thread(self._take_outputs, _entered(ledger))
 
     async def keep_telling(self, member: Member) -> None:
-        """Of the files that plug-ins first write in a later round."""
-        told = 0
+        """Of the files that plug-ins first write later on. It takes the others' word of theirs."""
+        told = heard = 0
         while True:
             await asyncio.sleep(_LOOK_S)
+            if (notes := len(member.ledger.notes.get(_TOPIC, []))) > heard:
+                await asyncio.to_thread(self._take_outputs, _entered(member.ledger))
+                heard = notes
             count = await asyncio.to_thread(self._copy.count_outputs)
             if count > told and member.id in _tellers(member.ledger):
                 own = await asyncio.to_thread(self._copy.digests)
