@@ -40,6 +40,7 @@ GIVEN = "verdict"  # as the hosts gave it, while islands are absent
 _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early", "[0-9]*/[0-9]*.crashed"
 # What a run keeps in records:
 _KEPT = (
+    *_STORE_COPIES,  # first, as each node has some
     LOGS,
     PART,
     SECRET,
@@ -57,7 +58,6 @@ _KEPT = (
     LABEL,
     INJECTED,
     f"{folders.DRAFT}*",
-    *_STORE_COPIES,
 )
 REPORT = "report.html"
 SUMMARY = "summary.json"
