@@ -159,7 +159,13 @@ def test_a_new_judge_goes_on_near_the_end_of_a_thinned_log(tmp_path, monkeypatch
     host = Host(tmp_path / "host", plan)
     for one in segments[:-1]:
         host.take(log.encode(RUN, one))
-    assert any(log.is_thinned(one.frame()) for one in log.index([host.folder]).values())
+    thinned = next(one for one in log.index([host.folder]).values() if log.thinned(one.frame()))
+    written = thinned.path.stat().st_mtime_ns
+    changed, with_bulk = [], log.with_bulk
+    monkeypatch.setattr(
+        log, "with_bulk", lambda *given: changed.append(given[0]) or with_bulk(*given)
+    )
     new = Follower(host.folder, plan, workers=1)
     list(new.follow())
     assert not new.again and new._passes[0]._resumed_at > 2500
+    assert thinned.path.stat().st_mtime_ns == written and thinned.frame() not in changed

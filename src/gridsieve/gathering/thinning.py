@@ -109,7 +109,8 @@ class Thinner:
                 frames.append(self._thinned(entry, self._due[path]))
                 saved[entry.head.key.id] += entry.size - len(frames[-1])
                 yield
-            log.replace(path, frames)
+            if any(saved.values()):
+                log.replace(path, frames)
             self._bytes.subtract(saved)
             del self._due[path]
 
@@ -133,10 +134,13 @@ class Thinner:
             for one in orders
             if one.island in head.islands and head.first_round < one.until and one.round < end
         ]
+        frame = entry.frame()
+        done = {*log.thinned(frame)}  # by an earlier start, or by another host
+        due = [one for one in due if (one.island, one.round, one.until) not in done]
         own = (one for one in due if self._known[one] == head.key.id)  # each span keeps its last
         outdated = {one.island for one in own if end < one.saved_round}
         change = partial(bulk.changed, partial(self._thin, due, outdated))
-        return log.with_bulk(entry.frame(), change) if due else entry.frame()
+        return log.with_bulk(frame, change) if due else frame
 
     def _thin(self, orders: list[Thinned], outdated: set[int], segment: Segment) -> None:
         """Marks and first lies stay, and so do the stores unless a checkpoint has followed."""

@@ -122,8 +122,8 @@ def parcels(
     return _parcels(bulk if rows else _bare(bulk, bulk.tabled), islands, segment)
 
 
-def is_thinned(data: memoryview) -> bool:
-    return bool(msgspec.msgpack.decode(data, type=_Bulk).thinned)
+def thinned(data: memoryview) -> list[tuple[int, int, int]]:
+    return msgspec.msgpack.decode(data, type=_Bulk).thinned
 
 
 def tapes(data: memoryview) -> _Tapes:

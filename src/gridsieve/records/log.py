@@ -345,8 +345,9 @@ def parcels(
     return segment, bulk.parcels(packed, islands, segment, rows)
 
 
-def is_thinned(frame: bytes) -> bool:
-    return bulk.is_thinned(memoryview(frame)[_START + _head(frame).outline_bytes :])
+def thinned(frame: bytes) -> list[tuple[int, int, int]]:
+    """The spans that it has given up: island, first round and end."""
+    return bulk.thinned(memoryview(frame)[_START + _head(frame).outline_bytes :])
 
 
 def tapes(frame: bytes) -> list[tuple[int, int, bytes]]:

@@ -354,7 +354,7 @@ def _closed_files(folder: Path) -> list[tuple[Path, int]]:
 def _thinned(path: Path) -> list[tuple[Name, bytes]]:
     writer, found = f"{int(path.name.partition('-')[0]):016x}", []
     for number, filed in _filed(path):
-        if any(log.is_thinned(one.frame()) for one in filed.frames):
+        if any(log.thinned(one.frame()) for one in filed.frames):
             found.append((name := Name(writer, number), encode(name, filed.content())))
     return found
 
