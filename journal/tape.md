@@ -23,6 +23,8 @@ The controller is pure. A live run is therefore a function of the few facts that
 
 **`late_ms` is not on the tape.** It is a measurement, like the faults and the events' real rounds, and the replay takes all three from the live folder. A replay's folder is made in a hidden one, because the virtual engine's tables without the live faults would be judged wrongly.
 
+**Where nothing left.** Once calm links came to rest, changed code that sends in every round got through in only 69% of them, since the tape had no name for the others. So the tape notes the slots to which nothing left. What changed code sends there comes a round later, unless the tape names nothing on that link for over 10 rounds.
+
 **The replay has no turns.** A controller's round can rest on a neighbor's same round, or on a later one of a host whose clock is ahead. Each item is played once all that it names has been, which follows the live run's own causal order. The virtual engine's workers, logs and gathering are used as they are.
 
 **A budget of disk cuts the tape's end.** Thinning its middle would leave nothing after the hole replayable, as no controller's state is ever saved. The tape gets 5% of the budget.

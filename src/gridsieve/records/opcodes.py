@@ -34,3 +34,7 @@ SENT: Final = 221  # for a slot, how many datagrams left in this round. Only mal
 FOLLOWED: Final = 222  # a plant's next round: for each node, the age of its command in a byte
 NO_COMMAND: Final = 255
 RECORD: Final = 223  # so many bytes of MessagePack
+IDLE: Final = (
+    224  # to 227, for 8 slots each: a bit for each to which no datagram left in this round
+)
+IDLE_CODES: Final = 4

@@ -24,6 +24,7 @@ OPERANDS: Final = {
     op.CONFIRMED: struct.Struct("<i"),
     op.SENT: struct.Struct("<BH"),
     op.RECORD: struct.Struct("<I"),
+    **dict.fromkeys(range(op.IDLE, op.IDLE + op.IDLE_CODES), struct.Struct("<B")),
 }
 
 
@@ -84,7 +85,7 @@ class Round:
     stride: int
     heard: list[Name] = field(default_factory=list)
     polls: tuple[list[int], list[int]] = field(default_factory=lambda: ([], []))
-    sent: dict[int, int] = field(default_factory=dict)
+    sent: dict[int, int] = field(default_factory=dict)  # how many left, by slot, where it is noted
 
 
 class PlantRound(NamedTuple):
@@ -163,6 +164,9 @@ def _decode(blocks: Iterable[bytes], nodes: int) -> Iterator[Item]:
             (current.sample,) = operands
         elif code == op.SENT:
             current.sent[operands[0]] = operands[1]
+        elif code >= op.IDLE:
+            first = 8 * (code - op.IDLE)
+            current.sent.update((first + bit, 0) for bit in range(8) if operands[0] >> bit & 1)
         elif code == op.SKIP:
             (following,) = operands
         else:

@@ -140,6 +140,17 @@ def test_changed_code_meets_the_same_deliveries_and_skipped_rounds(live):
     assert again.table("rounds", columns=columns) == then
 
 
+def test_and_gets_through_where_the_old_code_let_a_link_rest(tmp_path):
+    live = record(tmp_path, scenario(300))
+    (tmp_path / "mine.py").write_text(POLICY)
+
+    def part_with_messages(run):
+        return run.frame("rounds").query("round >= 250").delivered.ne(0).mean()
+
+    assert part_with_messages(api.open_run(live)) < 0.9
+    assert part_with_messages(api.replay(live, policy=f"{tmp_path}/mine.py:Mine")) > 0.9
+
+
 def test_a_row_that_the_code_did_not_make_is_not_copied(copy):
     path = copy / "plant.parquet" / "00001.parquet"
     rows = pq.read_table(path).to_pandas()

@@ -162,11 +162,22 @@ class NodeTape:
             if places[at]:
                 sent_to |= i64(1) << at
             places[at] = 0
+        if not tampered:
+            self._note_idle(~sent_to & (i64(1) << len(frames)) - 1)
         if self.receipts is not None:
             self.receipts.note(self._following - 1, sent_to)
         self.flush()
         self._polls = op.POLL + op.AT_THE_END
         return stamped
+
+    def _note_idle(self, slots: i64) -> None:
+        """Changed code may send there, and then no receiver's tape has a name for it."""
+        code: i64 = op.IDLE
+        while slots:
+            if slots & 255:
+                self._make_room()
+                self._put(code | (slots & 255) << 8, 2)
+            code, slots = code + 1, slots >> 8
 
     def _next_stamp(self, slot: i64) -> float:
         place = self._places[slot]

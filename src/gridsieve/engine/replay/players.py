@@ -29,7 +29,7 @@ from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
 from gridsieve.records.saved import image_of, pages_of
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
-from gridsieve.system.rounds import NEVER
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _PIECE_ROWS = 64
 Date = tuple[int, int]  # of a write: its round, and the store's count
@@ -182,7 +182,9 @@ class NodePlayer(Player):
         self.links: list[tuple[NodePlayer, int]] = []  # by slot: the neighbor, and its slot
         self.sent: dict[int, list[list[bytes]]] = {}  # by round, slot and place
         self.setpoints: dict[int, float] = {}  # by round
-        self.unfated: list[tuple[int, bytes]] = []  # from changed code, beyond the tape's names
+        # From changed code, beyond the tape's names: each with its round and slot.
+        self.unfated: list[tuple[int, int, bytes]] = []
+        self._named: dict[int, int] = {}  # by slot: the last round in which the tape named one
         self.trace: Trace | None = None
         self.is_debugged = False
         self._note, self._notes = note, Notes(self._write_note)
@@ -260,7 +262,8 @@ class NodePlayer(Player):
 
     def _inbox(self, met: tape.Round) -> list[tuple[int, bytes]]:
         """A name may stand for nothing: changed code sends less, or a lost round sent it."""
-        inbox, self.unfated = self.unfated, []
+        self._named.update((name.slot, met.round) for name in met.heard)
+        inbox = self._take_unfated(met.round) if self.unfated else []
         for slot, round, place in met.heard:
             if slot < 0:
                 inbox.append((slot, np.float64(place).tobytes()))  # all that counts of a stray
@@ -269,6 +272,12 @@ class NodePlayer(Player):
             if round in sender.sent:
                 inbox += ((slot, one) for one in sender.sent[round][far_slot][place : place + 1])
         return inbox
+
+    def _take_unfated(self, round: int) -> list[tuple[int, bytes]]:
+        """They take a round, as on the virtual engine, unless their link was down live."""
+        due = [(slot, datagram) for sent, slot, datagram in self.unfated if sent < round]
+        self.unfated = [one for one in self.unfated if one[0] >= round]
+        return [one for one in due if round - self._named.get(one[0], -NEVER) <= TIMELY_ROUNDS]
 
     def _send(self, met: tape.Round) -> None:
         node = self._node
@@ -280,7 +289,8 @@ class NodePlayer(Player):
                 sent[slot].append(frame.dump())
             if slot in met.sent:
                 receiver, far_slot = self.links[slot]
-                receiver.unfated += ((far_slot, one) for one in sent[slot][met.sent[slot] :])
+                more = sent[slot][met.sent[slot] :]
+                receiver.unfated += ((met.round, far_slot, one) for one in more)
         self.sent[met.round], self.setpoints[met.round] = sent, node.setpoint
         if self.trace:
             for slot, own in enumerate(sent):
