@@ -80,6 +80,8 @@ def draw(seed: int) -> Draw:
     case = api.resolve(case, rounds=ROUNDS)
     if Random(f"together/{seed}/holding back").random() < 0.3:
         case = hardware.add_reserves(case)
+    if Random(f"together/{seed}/hardware").random() < 0.3:
+        case = hardware.add_hardware(case)
     if Random(f"together/{seed}/protection").random() < 0.4:
         case = hardware.add_protection(case)
     found = Draw(scenarios.to_dict(case))

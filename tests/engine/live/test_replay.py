@@ -171,7 +171,9 @@ def test_a_folders_code_runs_only_with_the_flag(live, shell):
     assert "mine.py:Mine" in said and "law.py" in said and "--trust-code" in said
     said = shell("replay", live, "--out", "new", "--policy", "screened", expect=2).stderr
     assert "mine.py" not in said and "law.py" in said and not (shell.folder / "new").exists()
-    assert replayed(live, policy="screened", island="isle-1", trust_code=False).identical
+    (shell.folder / "ours.py").write_text(POLICY)
+    ours = f"{shell.folder}/ours.py:Mine"
+    assert replayed(live, policy=ours, island="isle-1", trust_code=False).identical
 
 
 def test_a_breakpoint_stops_time_and_no_watchdog_ends_it(live, shell):
