@@ -3,9 +3,9 @@
     seq 1 200 | xargs -P 4 -n 1 python experiments/host_faults runs/faults
     python experiments/host_faults runs/faults            # the counts
 
-It needs unshare, ip, nft, cc and minio. A run that fails a check keeps its folder, with all that
-was sent in record.txt and all that came back in said/. A seed fixes the plan, and not the timing.
-journal/host-faults-from-outside.md has the promises and the results.
+It needs unshare, nsenter, ip, nft, cc, bindfs and minio. A run that fails a check keeps its folder,
+with all that was sent in record.txt and all that came back in said/. A seed fixes the plan, and not
+the timing. journal/host-faults-from-outside.md has the promises and the results.
 """
 
 import argparse
@@ -45,13 +45,15 @@ def trial(plan, root):
     options = [*plan.options, "--spread"] if plan.spread else [*plan.options]
     if plan.thinned:
         options += ["--disk-budget", 0.00008 * len(plan.islands) * 6]
-    fleet = Fleet(root, plan.hosts, plan.store, options)
+    fleet = Fleet(root, plan.hosts, plan.store, options, plan.weather)
     fleet.note(plan)
     story, complaints, figures = Story(plan, fleet), [("driver", "it did not finish")], {}
     try:
         if story.tell():
             record = Record(story)
             complaints, figures = list(record.complaints()), record.figures
+            for gateway in fleet.gateways.values():
+                figures.update(gateway.counts)
         else:
             complaints = [("start", str(fleet.hosts[0].answer))]
     finally:
@@ -59,6 +61,7 @@ def trial(plan, root):
         result = {
             "seed": plan.seed, "store": plan.store, "hosts": plan.hosts, "spread": plan.spread,
             "islands": list(plan.islands.values()), "faults": story.done,
+            "weather": plan.weather,
             "promised": story.is_promised, "seconds": round(time.time() - fleet.began),
             "leaving_s": story.leaving_s, "takeover_s": story.takeover_s,
             "figures": figures, "complaints": complaints,
@@ -69,7 +72,7 @@ def trial(plan, root):
 
 
 def describe(result):
-    keys = ("seed", "store", "hosts", "spread", "islands", "faults", "seconds")
+    keys = ("seed", "store", "hosts", "spread", "weather", "islands", "faults", "seconds")
     lines = [" ".join(f"{key}={result[key]}" for key in keys)]
     shown = Counter()
     for promise, words in result["complaints"]:

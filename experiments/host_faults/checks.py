@@ -2,15 +2,22 @@
 
 import json
 import shutil
+import sys
 import tomllib
 from collections import Counter, defaultdict
+from importlib import import_module
 from itertools import pairwise
+from pathlib import Path
 
 import pyarrow.parquet as pq
 from fleet import S3_SECRET, until
+from plans import CUT_OUT_ROUNDS
 
 LONGEST_GAP = 200
 FLAWS_SHOW_BY = 760
+#: The second checker reads no relay, so it takes their trips for flaws of these kinds.
+UNAWARE_OF_RELAYS = ("off the droop line", "the currents do not add up", "summary says judged")
+SECOND_CHECKER = Path(__file__).parents[2] / "tests" / "outside"
 
 
 def gist(verdict):
@@ -85,8 +92,9 @@ class Record:
         if not self.story.is_promised and self.verdict["inconclusive"]:
             self.figures["inconclusive after more than is promised"] += 1
             names = ["check_one_verdict", "check_verify", "check_truth", "check_shown_breaks"]
+            names += ["check_rounds", "check_no_false_isolation"]
         if self.plan.ending == "gather":
-            unpromised = ["check_conclusive", "check_orders", "check_events"]
+            unpromised = ["check_conclusive", "check_events"]
             names = [name for name in names if name not in unpromised]
             if self.verdict["status"] == "held":
                 yield "truth", "a run that was cut short is held"
@@ -171,6 +179,11 @@ class Record:
                 self.figures["flaws"] += 1
                 if not any(island == broken for _, broken in found):
                     yield f"{island} is flawed, but not broken; the run is {self.verdict['status']}"
+        for island in calm.answer["islands"]:
+            name, trips = island["name"], [trip["round"] for trip in island["trips"]]
+            is_early = trips and max(trips) < self.ends[name] - 600
+            if is_early and ("safe", name) in expected - found:
+                yield f"{name} is safe, but not after the calm run's trips: {island['trips']}"
         yield from self.loads()
 
     def loads(self):
@@ -208,9 +221,13 @@ class Record:
                 index
                 for index, one in enumerate(self.events)
                 if wanted.items() <= one.items() and index >= len(self.plan.events)
+                if "for" not in event or one.get("until", 0) - one["at"] == event["for"]
             ]
-            if command.status == 0 and not (kept == [command.answer["event"]] and kept[0] in ran):
+            has_run = ran.issuperset(kept) or self.plan.ending == "gather"
+            if command.status == 0 and not (command.answer["event"] in kept and has_run):
                 yield f"confirmed {command.answer}, kept as {kept}, run: {ran >= set(kept)}"
+            if len(kept) > sum(other == event for other, _ in self.story.sent):
+                yield f"{event} was kept twice"
             if command.status != 0 and kept and "may" not in command.answer.get("error", "may"):
                 yield f"refused with {command.answer}, but kept as {kept}"
 
@@ -236,15 +253,22 @@ class Record:
         marks = self.rows("verdicts")
         kept = {(r["observer"], r["subject"], r["verdict"], r["round"]) for r in marks}
         kept |= {(r["observer"], r["subject"], r["verdict"], r["synced_round"]) for r in marks}
-        changed = {(r["observer"], r["subject"], r["round"]) for r in marks}
+        passing = set()  # the table has the last mark of a round, and a feed each one
+        for command in self.fleet.runs:
+            last = {}
+            for line in command.feed:
+                if line["type"] in ("isolation", "mark"):
+                    key = line["observer"], line["subject"], line["round"]
+                    if key in last:
+                        passing.add((*key, last[key]))
+                    last[key] = line.get("mark", "hijacked")
         begun = {(row["do"], row["node"]) for row in self.rows("events")}
         for line in self.lines:
             self.figures["shown " + line["type"]] += 1
             if line["type"] in ("isolation", "mark"):
                 mark = line.get("mark", "hijacked")
                 key = line["observer"], line["subject"]
-                # The table has the last mark of a round, and the feed each one.
-                is_passing = mark != "hijacked" and (*key, line["round"]) in changed
+                is_passing = mark != "hijacked" and (*key, line["round"], mark) in passing
                 if not is_passing and (*key, mark, line["round"]) not in kept:
                     yield f"lost: {line}"
             elif line.get("planned") and line["node"] and (line["kind"], line["node"]) not in begun:
@@ -271,12 +295,82 @@ class Record:
                 since = isolated.pop(pair)
                 if not any(since < at <= row["round"] for at in lifts[row["subject"]]):
                     yield f"isolated in round {since}, and then {row}"
-        subjects = {subject for _, subject in isolated}
-        if honest := subjects - set(self.plan.liars):
-            yield f"honest nodes were isolated: {honest}"
-        for liar in sorted(subjects)[:1]:
+        for liar in sorted({subject for _, subject in isolated})[:1]:
             if (answer := self.fleet.do(self.desk, "explain", self.folder, liar)).status:
                 yield f"explain {liar} exited with {answer.status}: {answer.read('out')[-300:]}"
+
+    def isolations(self):
+        rows = (row for row in self.rows("verdicts") if row["verdict"] == "hijacked")
+        return [row for row in rows if row["observer"] not in self.plan.liars]
+
+    def check_no_false_isolation(self):
+        if honest := {row["subject"] for row in self.isolations()} - set(self.plan.liars):
+            yield f"honest nodes were isolated: {honest}"
+
+    def series(self, table, name):
+        """The rows of each part, in the order of their rounds."""
+        found = defaultdict(list)
+        if (self.folder / f"{table}.parquet").exists():
+            for row in sorted(self.rows(table), key=lambda row: row["round"]):
+                found[row[name]].append(row)
+        return found
+
+    def check_relays(self):
+        """A takeover neither closes a relay nor sets its timer back."""
+        resets = {r["node"] for r in self.rows("events") if r["do"] in ("reinstate", "restore")}
+        for part, rows in self.series("protection", "part").items():
+            if part.split()[0] in resets:
+                continue
+            self.figures["relays that tripped"] += rows[-1]["tripped_round"] >= 0
+            for a, b in pairwise(rows):
+                if a["tripped_round"] >= 0 and b["tripped_round"] != a["tripped_round"]:
+                    yield f"{a} became {b}"
+                is_still_over = abs(b["current_a"]) > 1.1 * abs(a["current_a"]) or b["over_rounds"]
+                is_next = b["round"] == a["round"] + 1 and not b["tripped_round"] >= 0
+                if is_next and is_still_over and 0 < a["over_rounds"] >= b["over_rounds"]:
+                    yield f"its timer went back: {a} became {b}"
+
+    def check_cut_outs(self):
+        """A liar that two neighbors have isolated is disconnected, and nobody else."""
+        relays, accusers = self.series("protection", "part"), defaultdict(dict)
+        reinstated = {row["node"] for row in self.rows("events") if row["do"] == "reinstate"}
+        for row in sorted(self.isolations(), key=lambda row: row["round"]):
+            accusers[row["subject"]].setdefault(row["observer"], row["round"])
+        for part, rows in relays.items():
+            node, is_open = part.split()[0], rows[-1]["tripped_round"] >= 0
+            if not part.endswith("(cut-out)") or node in reinstated:
+                continue
+            due = min([*accusers[node].values()][1:], default=1e9) + CUT_OUT_ROUNDS
+            self.figures["liars cut out"] += is_open
+            if is_open and rows[-1]["tripped_round"] < due - 5:
+                yield f"{node} was cut out before round {due}: {rows[-1]}"
+            if not is_open and rows[-1]["round"] > due + 200 and not self.was_down(node, due):
+                yield f"{node} was due to be cut out in round {due}: {rows[-1]}"
+
+    def was_down(self, node, due):
+        """A cut-out does nothing while its controller does not run."""
+        ran = {r["round"] for r in self.rows("rounds", "node", "round") if r["node"] == node}
+        return len(ran.intersection(range(due - CUT_OUT_ROUNDS, due + 200))) < CUT_OUT_ROUNDS + 100
+
+    def check_batteries(self):
+        for bus, rows in self.series("equipment", "bus").items():
+            for a, b in pairwise(rows):
+                if abs(b["soc"] - a["soc"]) > 8e-6 + 3e-6 * (b["round"] - a["round"]):
+                    yield f"the charge of {bus} jumped from {a} to {b}"
+
+    def check_second_opinion(self):
+        if not self.info.get("thinned") and not self.verdict["inconclusive"]:
+            sys.path.append(str(SECOND_CHECKER))
+            self.figures["second opinions"] += 1
+            has_relays = (self.folder / "protection.parquet").exists()
+            for words in import_module("outside_check").check(self.folder, must_hold=False):
+                is_stirred = words.startswith("agreement (called held)") and any(
+                    f": {island['name']}" in words
+                    for island in self.verdict["islands"]
+                    if island["trips"]
+                )
+                if not (is_stirred or (has_relays and words.startswith(UNAWARE_OF_RELAYS))):
+                    yield words
 
     def check_replay(self):
         words = ["replay", self.folder, "--out", "again", "--trust-code"]
@@ -289,10 +383,15 @@ class Record:
                 yield f"identical, but {gist(again)} {again['inconclusive'][:2]}"
         elif self.plan.thinned and self.has_outrun_the_tape(again["replay"]):
             self.figures["replays that end with a thinned tape"] += 1
-        elif self.plan.spread and self.story.done:
+        elif self.plan.spread and self.differs_after_lost_rounds(again["replay"]):
             self.figures["spread replays that differ"] += 1
         else:
             yield str(again["replay"])
+
+    def differs_after_lost_rounds(self, replay):
+        first = replay["first_difference"]
+        lost = [span[1] for span in replay["lost_rounds"] if span[0] == island_of(first["node"])]
+        return any(round <= first["round"] for round in lost)
 
     def has_outrun_the_tape(self, replay):
         first = replay["first_difference"]

@@ -1,4 +1,4 @@
-"""Hosts on loopback addresses, in network and mount namespaces of this process's own."""
+"""The hosts and the store, in network and mount namespaces of this process's own."""
 
 import json
 import os
@@ -12,9 +12,13 @@ from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
+import network
+from gateway import Gateway
+from network import ROUTER, address
+
 GRIDSIEVE = os.environ.get("GRIDSIEVE", "gridsieve")
 WAIT_S = 8
-S3, S3_KEY, S3_SECRET = "127.0.24.1:9000", "made-up-key", "made-up-secret-7f3a"
+S3, S3_KEY, S3_SECRET = f"{ROUTER}:9000", "made-up-key", "made-up-secret-7f3a"
 ENVIRONMENT = {
     "PATH": os.environ["PATH"],
     "TMPDIR": os.environ.get("TMPDIR", "/tmp"),
@@ -33,8 +37,9 @@ def enter_namespaces():
         flags = "-nm" if os.geteuid() == 0 else "-rnm"
         environment = {**os.environ, "HOST_FAULTS_PID": str(os.getpid())}
         os.execvpe("unshare", ["unshare", flags, sys.executable, *sys.argv], environment)
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    network.become_router()
     signal.signal(signal.SIGTERM, leave)
+    signal.signal(signal.SIGINT, leave)  # if it were ignored, the hosts would ignore it too
 
 
 def leave(*_):
@@ -47,24 +52,6 @@ def until(condition, seconds):
     while not (answer := condition()) and time.monotonic() < end:
         time.sleep(0.03)
     return answer
-
-
-def address(host):
-    return f"127.0.23.{host + 1}"
-
-
-def drop(sources, targets, both_ways=True):
-    ways = [(sources, targets), (targets, sources)] if both_ways else [(sources, targets)]
-    rules = "".join(
-        f"ip saddr {{{','.join(map(address, a))}}} ip daddr {{{','.join(map(address, b))}}} drop;"
-        for a, b in ways
-    )
-    table = f"table ip cut {{ chain i {{ type filter hook input priority 0; {rules} }}; }}\n"
-    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
-
-
-def heal():
-    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
 
 
 def fill(folder):
@@ -93,14 +80,13 @@ def children(pid):
 class Command:
     """One `gridsieve` command, with all that it printed."""
 
-    def __init__(self, stem, words, home):
+    def __init__(self, stem, words, home, settings):
         home.mkdir(exist_ok=True)
         self.stem, self.home, self.harmed = stem, home, False
         with open(f"{stem}.out", "w") as out, open(f"{stem}.err", "w") as err:
             self.process = subprocess.Popen(
-                [GRIDSIEVE, *map(str, words)], cwd=home, env={**ENVIRONMENT, "HOME": str(home)},
+                list(map(str, words)), cwd=home, env=ENVIRONMENT | settings,
                 stdin=subprocess.DEVNULL, stdout=out, stderr=err, start_new_session=True,
-                preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
             )  # fmt: skip
 
     def read(self, suffix):
@@ -147,7 +133,7 @@ class Command:
         return [pid for pid in self.cell_pids() if len(threads(pid)) == 1]
 
     def signal_all(self, number):
-        self.harmed = True
+        self.harmed |= number not in (signal.SIGSTOP, signal.SIGCONT)
         for pid in self.pids():
             with suppress(OSError):
                 os.kill(pid, number)
@@ -161,14 +147,20 @@ class Command:
 class Fleet:
     """Each host works in a folder of its own, with `run` as its --out."""
 
-    def __init__(self, root, size, store, options):
+    def __init__(self, root, size, store, options, weather=None):
+        """With a `weather`, S3 is behind a gateway for each host, and a folder can hang."""
         self.root, self.size, self.store, self.options = root, size, store, options
         self.generation, self.hosts, self.runs, self.commands = 0, {}, [], []
         self.mounts, self.minio, self.began, self.numbers = [], None, time.time(), count()
+        self.weather, self.gateways, self.file_server = weather, {}, None
         (root / "said").mkdir()
+        self.mount(root / "network")
+        self.entries = [network.add(host, root / "network" / str(host)) for host in range(size)]
         self.place = {"folder": root / "shared" / "store", "s3": "s3://runs/trial"}.get(store)
         if store == "folder":
             self.mount(root / "shared")
+        if store == "folder" and weather:
+            self.serve(root / "shared")
         if store == "s3":
             self.start_minio()
 
@@ -180,6 +172,14 @@ class Fleet:
         folder.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", folder], check=True)
         self.mounts.append(folder)
+
+    def serve(self, folder):
+        """Through FUSE, whose calls block while its server is stopped, as on a hard NFS mount."""
+        served = self.root / "served"
+        served.mkdir()
+        self.file_server = subprocess.Popen(["bindfs", "-f", folder, served])
+        assert until(served.is_mount, 60)
+        self.place = served / "store"
 
     def start_minio(self):
         data = self.root / "minio"
@@ -204,8 +204,24 @@ class Fleet:
 
     def launch(self, home, words, feed=False):
         stem = self.root / "said" / f"{next(self.numbers):03}-{words[0]}-{home.name}"
-        self.commands.append(Command(stem, words + ["--feed", f"{stem}.jsonl"] * feed, home))
-        return self.commands[-1]
+        settings = {"HOME": str(home)}
+        if feed and self.store == "s3" and self.weather:
+            settings["AWS_ENDPOINT_URL"] = self.gateway(home).url
+        if feed:
+            words = [*words, "--feed", f"{stem}.jsonl"]
+        command = Command(stem, [*self.inside(home), GRIDSIEVE, *words], home, settings)
+        self.commands.append(command)
+        return command
+
+    def inside(self, home):
+        """A new machine has the address of the one that it replaces."""
+        kind, _, host = home.name.rpartition("-")
+        return self.entries[int(host)] if kind else []
+
+    def gateway(self, home):
+        if home not in self.gateways:
+            self.gateways[home] = Gateway(ROUTER, S3, self.weather)
+        return self.gateways[home]
 
     def run_words(self, host):
         words = ["run", self.root / "trial.toml", "--out", "run", "--no-report"]
@@ -229,11 +245,16 @@ class Fleet:
         return [host for host, command in list(self.hosts.items()) if command.is_alive()]
 
     def close(self, keep):
+        if self.file_server:
+            subprocess.run(["umount", "-l", self.place.parent], check=True)
+            self.file_server.kill()
+            self.file_server.wait()
         for command in self.commands:
             command.kill()
         if self.minio:
             self.minio.kill()
             self.minio.wait()
+        subprocess.run(["umount", "-l", self.mounts.pop(0)], check=True)
         for folder in self.mounts:
             copy = folder.with_suffix(".kept")
             if keep:

@@ -19,6 +19,11 @@ lines = [
 ]
 links = [["0","1"], ["1","3"], ["3","0"], ["2","4"], ["0","2"], ["3","4"], ["1","4"], ["1","2"]]
 """
+#: Its relays are so slow that failures fall between an overload and its trip.
+GUARDED = FERRY.replace("RELAY", "max_a=120, trip_after_ms=4000").replace(
+    '"1", rating_kw=360', '"1", trip_above=0.3, trip_after_ms=6000, rating_kw=360'
+)
+CUT_OUT_ROUNDS = 150
 BAND = 'controllers = 6\ndegree = 4\nshape = "band"\nrating_spread = 1\nload = 0.4\n'
 POLICY = """from gridsieve.control.screened import Screened
 
@@ -38,6 +43,10 @@ FAULTS = {
 #: Seeds from this one on also draw these faults, and all that `enrich` adds.
 RICH = 1000
 MORE_FAULTS = ["ctrl_c", "processes_die", "two_wiped", "long_outage", "halves"]
+#: And seeds from this one on, all that `widen` adds.
+WIDE = 3000
+NETWORK_FAULTS = ["cut", "cut", "halves", "one_pair", "lossy"]
+STORE_FAULTS = ["hung_store", "store_refuses", "notice_in_outage", "kill_in_outage", "off_store"]
 ALONE = ("all_killed", "all_on_notice", "twice", "hiccup", "full_disk")
 
 
@@ -61,6 +70,10 @@ class Plan:
     options: list[str] = field(default_factory=lambda: ["--resume"])
     #: How a run that is stopped ends.
     ending: str = "stop"
+    #: How the store answers between the faults.
+    weather: str | None = None
+    #: Orders that are sent while their island may have no owner.
+    interims: list[dict] = field(default_factory=list)
 
     @property
     def flawed(self):
@@ -91,9 +104,10 @@ def island(kind, root):
     return {
         "split": FERRY.replace(", RELAY", ""),
         "relay": FERRY.replace("RELAY", "max_a=90, trip_after_ms=1500"),
+        "guarded": f"trip_isolated_after_ms = {CUT_OUT_ROUNDS * 10}\n" + GUARDED,
         "policy": BAND + f'policy = "{root}/scoring.py:Scoring"\n',
         "plant": BAND + f'plant = "{root}/batteries.py:Batteries"\n',
-        "cut_out": BAND + "trip_isolated_after_ms = 1500\n",
+        "cut_out": BAND + f"trip_isolated_after_ms = {CUT_OUT_ROUNDS * 10}\n",
         "dynamics": BAND + "dynamics = true\n",
         "undefended": BAND + 'policy = "average"\n',
     }.get(kind, BAND)
@@ -117,7 +131,7 @@ def draw(seed):
         for name, weight in FAULTS.items()
         if (name in ALONE or store != "alone") and (name != "full_store" or store == "folder")
     }
-    thinned = dice.random() < 0.08
+    thinned = dice.random() < (0.08 if seed < WIDE else 0.12)
     stops = dice.random() < 0.6 and not thinned
     plan = Plan(
         seed, store, hosts,
@@ -132,6 +146,8 @@ def draw(seed):
     dice.shuffle(plan.orders)
     if seed >= RICH:
         enrich(plan, dice)
+    if seed >= WIDE:
+        widen(plan, dice)
     return plan
 
 
@@ -162,6 +178,38 @@ def enrich(plan, dice):
         plan.ending = dice.choice(["stop", "stop", "stop_and_die", "ctrl_c", "gather"])
     if plan.ending == "ctrl_c":
         plan.options.append("--open-ended")
+
+
+def widen(plan, dice):
+    """Where features meet each other, and a store that misbehaves."""
+    for name, kind in plan.islands.items():
+        if kind in ("split", "relay"):
+            tie = {"lines": [[f"{name}/port", f"{name}/stbd"]]}
+            plan.interims.append({"do": "line", **tie, "for": dice.choice([5, 60, 300])})
+        if kind == "relay" and dice.random() < 0.7:
+            plan.islands[name] = "guarded"
+            (step,) = [event for event in plan.events if event.get("nodes") == [f"{name}/aft"]]
+            step["scale"] = dice.choice([1.3, 2.0])  # the greater one ends in a blackout
+        if kind == "split" and not plan.thinned:
+            for at in range(dice.randrange(720, 800), 2500, 90):
+                plan.events.append({"at": at, "until": at + 45, "do": "line", **tie})
+        if kind == "program" and not plan.thinned:
+            for at in range(dice.randrange(230, 400), 1300, 170):
+                disk = dice.choice(["keep", "unsynced", "old", "empty", "damaged"])
+                crash = {"do": "crash", "nodes": [f"{name}/5"], "disk": disk}
+                plan.events.append({"at": at, "until": at + dice.choice([3, 30]), **crash})
+    plan.events = [event for event in plan.events if event.get("until", 0) < plan.rounds - 50]
+    if plan.store in ("s3", "folder"):
+        plan.weather = dice.choice(["fine", "flaky", "slow"]) if plan.store == "s3" else "fine"
+        if dice.random() < 0.6:
+            plan.faults.insert(dice.randrange(len(plan.faults)), dice.choice(STORE_FAULTS))
+    if plan.hosts > 1 and dice.random() < (0.8 if plan.store == "disks" else 0.3):
+        plan.faults.insert(dice.randrange(len(plan.faults)), dice.choice(NETWORK_FAULTS))
+    plan.hosts = min(plan.hosts, dice.choice([5, 5, 12]))  # each start of a host takes a core
+    if plan.interims and plan.hosts > 1:
+        plan.faults.insert(0, "orders_in_takeover")
+    if plan.thinned and "--resume" in plan.options:
+        plan.faults.insert(0, dice.choice(["all_killed", "all_on_notice"]))
 
 
 def add_bursts(plan, dice, name):

@@ -97,7 +97,7 @@ def trials(fleet):
         fleet.place = "s3://absent/trial"
         show("no such bucket", start(fleet))
         fleet.place = "s3://runs/second"
-    disk = fleet.mounts[0]
+    disk = fleet.mounts[-1]
     ballast = fill(disk)
     show("full from the start", start(fleet))
     ballast.unlink()

@@ -6,11 +6,12 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event, Thread
 
-from fleet import WAIT_S, drop, fill, heal, until
+from fleet import WAIT_S, fill, until
+from network import drop, heal
 from plans import pairs
 
 NOTICES = [signal.SIGTERM, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2]
@@ -173,7 +174,10 @@ class Story:
         self.leaving_s.append(round(time.time() - since, 1))
         self.fleet.note("left after", self.leaving_s[-1], [one.status for one in commands])
         for command in commands:
-            command.kill()
+            if command.is_alive():
+                self.complaints.append(f"{command.stem.name} was still there 30 s after its notice")
+            command.signal_all(signal.SIGKILL)
+            command.wait(5)
 
     def kill_host(self, host):
         self.fleet.note("SIGKILL to", host)
@@ -271,6 +275,9 @@ class Story:
             fleet.minio.wait()
             time.sleep(seconds - 2)
             fleet.start_minio()
+        elif fleet.file_server:
+            with self.outage("silent"):
+                time.sleep(seconds)
         elif fleet.store == "folder":
             shared = fleet.root / "shared"
             subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", shared], check=True)
@@ -370,9 +377,82 @@ class Story:
         """So long that hosts may give up. They are then given their commands again."""
         hosts = self.fleet.alive()
         self.silent_store(host, 2 * WAIT_S + 6)
-        for host in set(hosts) - set(self.fleet.alive()):
+        for host in () if self.has_verdict() else set(hosts) - set(self.fleet.alive()):
             self.fleet.hosts[host].harmed = True
             self.come_back(host)
+
+    def orders_in_takeover(self, host):
+        """Splits are ordered as the owner dies, while there is none, or as the next one starts."""
+        before = self.cell_pids()
+        self.kill_host(host)
+        if self.fleet.alive():
+            until(lambda: self.takers(before), self.dice.choice([0, 3, WAIT_S + 3]))
+            for event in self.plan.interims:
+                self.inject(event)
+            until(lambda: self.takers(before), self.dice.choice([0, WAIT_S]))
+        self.maybe_come_back(host)
+
+    @contextmanager
+    def outage(self, weather, hosts=None):
+        """A folder can only be silent, and only for all."""
+        fleet = self.fleet
+        fleet.note("the store is", weather, "for", hosts or "all")
+        if fleet.file_server:
+            fleet.file_server.send_signal(signal.SIGSTOP)
+            yield
+            fleet.file_server.send_signal(signal.SIGCONT)
+        else:
+            gateways = [fleet.gateway(fleet.home(host)) for host in hosts or range(fleet.size)]
+            for gateway in gateways:
+                gateway.weather = weather
+            yield
+            for gateway in gateways:
+                gateway.weather = fleet.weather
+        fleet.note("the store is back")
+
+    def hung_store(self, _):
+        with self.outage("silent"):
+            time.sleep(self.dice.choice([3, WAIT_S + 3]))
+
+    def store_refuses(self, _):
+        with self.outage(self.dice.choice(["expired", "full"])):
+            time.sleep(self.dice.choice([3, WAIT_S + 3]))
+
+    def off_store(self, host):
+        """It runs on and can talk to the others, which take its islands."""
+        with self.outage(self.dice.choice(["silent", "expired", "full"]), [host]):
+            time.sleep(WAIT_S + self.dice.uniform(-0.5, 4))
+
+    def notice_in_outage(self, host):
+        with self.outage(self.dice.choice(["silent", "full"])):
+            time.sleep(self.dice.uniform(0, 3))
+            self.give_notice([host])
+        self.maybe_come_back(host)
+
+    def kill_in_outage(self, host):
+        with self.outage(self.dice.choice(["silent", "full"])):
+            time.sleep(self.dice.uniform(1, 5))
+            self.fleet.hosts[host].signal_all(signal.SIGKILL)
+            time.sleep(1)
+        self.kill_host(host)
+        self.maybe_come_back(host)
+
+    def one_pair(self, host):
+        """Two hosts cannot reach each other, and all others reach both."""
+        other = self.dice.choice([other for other in range(self.fleet.size) if other != host])
+        self.fleet.note("cut between", host, other)
+        drop([host], [other], both_ways=self.dice.random() < 0.5)
+        time.sleep(self.dice.choice([5, WAIT_S + 4, 2 * WAIT_S + 8]))
+        heal()
+        self.settle()
+
+    def lossy(self, _):
+        hosts, percent = range(self.fleet.size), self.dice.choice([5, 15, 30])
+        self.fleet.note("packets are lost:", percent, "percent")
+        drop(hosts, hosts, percent=percent)
+        time.sleep(WAIT_S + 2)
+        heal()
+        self.settle()
 
     def halves(self, _):
         hosts = self.dice.sample(range(self.fleet.size), self.fleet.size)
