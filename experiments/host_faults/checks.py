@@ -221,7 +221,7 @@ class Record:
                 index
                 for index, one in enumerate(self.events)
                 if wanted.items() <= one.items() and index >= len(self.plan.events)
-                if "for" not in event or one.get("until", 0) - one["at"] == event["for"]
+                if "until" not in one or one["until"] - one["at"] == event.get("for")
             ]
             has_run = ran.issuperset(kept) or self.plan.ending == "gather"
             if command.status == 0 and not (command.answer["event"] in kept and has_run):
@@ -281,10 +281,14 @@ class Record:
                 yield f"lost: {line}"
 
     def check_isolations(self):
-        isolated, lifts = {}, defaultdict(list)
+        """Only a reinstatement ends one. After a lost disk, it is back within 100 rounds."""
+        isolated, lifts, forgotten = {}, defaultdict(list), defaultdict(list)
         for row in self.rows("events"):
             if row["do"] == "reinstate":
                 lifts[row["node"]].append(row["round"])
+            if row["kind"] in ("old", "empty", "damaged") and row["until"]:
+                forgotten[row["node"]].append(range(row["until"], row["until"] + 100))
+        isolations = self.isolations()
         for row in sorted(self.rows("verdicts"), key=lambda row: row["round"]):
             pair = row["observer"], row["subject"]
             if row["observer"] in self.plan.liars:
@@ -292,8 +296,12 @@ class Record:
             if row["verdict"] == "hijacked":
                 isolated.setdefault(pair, row["round"])
             elif pair in isolated and row["round"] > isolated[pair]:
-                since = isolated.pop(pair)
-                if not any(since < at <= row["round"] for at in lifts[row["subject"]]):
+                since, due = isolated.pop(pair), row["round"]
+                due = max([due, *(one.stop for one in forgotten[pair[0]] if due in one)])
+                again = (r["round"] for r in isolations if (r["observer"], r["subject"]) == pair)
+                is_back = any(row["round"] < round <= due for round in again)
+                is_lifted = any(since < at <= due for at in lifts[row["subject"]])
+                if not (is_back or is_lifted or due > self.ends[island_of(pair[0])]):
                     yield f"isolated in round {since}, and then {row}"
         for liar in sorted({subject for _, subject in isolated})[:1]:
             if (answer := self.fleet.do(self.desk, "explain", self.folder, liar)).status:
