@@ -366,6 +366,24 @@ class Record:
                 if abs(b["soc"] - a["soc"]) > 8e-6 + 3e-6 * (b["round"] - a["round"]):
                     yield f"the charge of {bus} jumped from {a} to {b}"
 
+    def check_reserves(self):
+        """A takeover by itself neither calls on a source that holds back, nor takes it away."""
+        starts = {epoch["first_round"] for cell in self.info["cells"] for epoch in cell["epochs"]}
+        moves = {
+            (island_of(r["node"]), r[end])
+            for r in self.rows("events")
+            for end in ("round", "until")
+        }
+        for bus, rows in self.series("equipment", "bus").items():
+            for a, b in pairwise(rows):
+                is_moved = any(
+                    (island_of(bus), at) in moves for at in range(a["round"] - 5, b["round"] + 1)
+                )
+                if b["round"] in starts and b["round"] - a["round"] < LONGEST_GAP and not is_moved:
+                    self.figures["limits across a takeover"] += 1
+                    if abs(b["max_share"] - a["max_share"]) > 0.05:
+                        yield f"the limit of {bus} jumped from {a} to {b}"
+
     def check_second_opinion(self):
         if not self.info.get("thinned") and not self.verdict["inconclusive"]:
             sys.path.append(str(SECOND_CHECKER))

@@ -23,6 +23,11 @@ links = [["0","1"], ["1","3"], ["3","0"], ["2","4"], ["0","2"], ["3","4"], ["1",
 GUARDED = FERRY.replace("RELAY", "max_a=120, trip_after_ms=4000").replace(
     '"1", rating_kw=360', '"1", trip_above=0.3, trip_after_ms=6000, rating_kw=360'
 )
+STANDBY = (
+    FERRY.replace(", RELAY", "")
+    .replace('"3", rating_kw=360', '"3", standby=true, initial_soc=1.0, rating_kw=360')
+    .replace('"4", rating_kw=360', '"4", min_soc=0.5, rating_kw=360')
+)
 CUT_OUT_ROUNDS = 150
 BAND = 'controllers = 6\ndegree = 4\nshape = "band"\nrating_spread = 1\nload = 0.4\n'
 POLICY = """from gridsieve.control.screened import Screened
@@ -105,6 +110,7 @@ def island(kind, root):
         "split": FERRY.replace(", RELAY", ""),
         "relay": FERRY.replace("RELAY", "max_a=90, trip_after_ms=1500"),
         "guarded": f"trip_isolated_after_ms = {CUT_OUT_ROUNDS * 10}\n" + GUARDED,
+        "standby": STANDBY,
         "policy": BAND + f'policy = "{root}/scoring.py:Scoring"\n',
         "plant": BAND + f'plant = "{root}/batteries.py:Batteries"\n',
         "cut_out": BAND + f"trip_isolated_after_ms = {CUT_OUT_ROUNDS * 10}\n",
@@ -190,7 +196,11 @@ def widen(plan, dice):
             plan.islands[name] = "guarded"
             (step,) = [event for event in plan.events if event.get("nodes") == [f"{name}/aft"]]
             step["scale"] = dice.choice([1.3, 2.0])  # the greater one ends in a blackout
-        if kind == "split" and not plan.thinned:
+        if kind == "split" and dice.random() < 0.7:
+            plan.islands[name] = "standby"
+            at, generators = dice.randrange(220, 500), [f"{name}/1", f"{name}/2"]
+            plan.events.append({"at": at, "until": at + 700, "do": "trip", "nodes": generators})
+        elif kind == "split" and not plan.thinned:
             for at in range(dice.randrange(720, 800), 2500, 90):
                 plan.events.append({"at": at, "until": at + 45, "do": "line", **tie})
         if kind == "program" and not plan.thinned:
