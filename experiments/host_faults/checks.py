@@ -70,7 +70,7 @@ class Record:
                 yield "one_verdict", "no host gave a verdict"
             finished = [self.ask_again()]
         self.folder = finished[-1]
-        if not (self.folder / "manifest.sha256").exists():
+        if not all((self.folder / name).exists() for name in ("manifest.sha256", "summary.json")):
             yield "one_verdict", "no run folder was made"
             return
         self.verdict = json.loads((self.folder / "summary.json").read_text())
@@ -114,7 +114,11 @@ class Record:
         until(lambda: not self.fleet.alive(), 90)
         for command in self.fleet.runs:
             command.kill()
-        return self.fleet.home(0) / "run"
+        folder = self.fleet.home(0) / "run"
+        if "`gridsieve gather`" in self.fleet.hosts[0].answer.get("error", ""):
+            self.figures["gathered as advised"] += 1
+            self.fleet.do(self.fleet.home(0), "gather", "run")
+        return folder
 
     def rows(self, table, *columns, folder=None):
         file = (folder or self.folder) / f"{table}.parquet"
