@@ -3,7 +3,7 @@
     seq 1 200 | xargs -P 4 -n 1 python experiments/host_faults runs/faults
     python experiments/host_faults runs/faults            # the counts
 
-It needs unshare, nsenter, ip, nft, cc, bindfs and minio. A run that fails a check keeps its folder,
+It needs root, ip, nft, mkfs.ext4, cc, bindfs and minio. A run that fails a check keeps its folder,
 with all that was sent in record.txt and all that came back in said/. A seed fixes the plan, and not
 the timing. journal/host-faults-from-outside.md has the promises and the results.
 """

@@ -11,6 +11,7 @@ import urllib.request
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from uuid import uuid4
 
 import network
 from gateway import Gateway
@@ -34,9 +35,8 @@ ENVIRONMENT = {
 def enter_namespaces():
     """Start this program again where its firewall rules and mounts touch nothing else."""
     if os.environ.get("HOST_FAULTS_PID") != str(os.getpid()):
-        flags = "-nm" if os.geteuid() == 0 else "-rnm"
         environment = {**os.environ, "HOST_FAULTS_PID": str(os.getpid())}
-        os.execvpe("unshare", ["unshare", flags, sys.executable, *sys.argv], environment)
+        os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], environment)
     network.become_router()
     signal.signal(signal.SIGTERM, leave)
     signal.signal(signal.SIGINT, leave)  # if it were ignored, the hosts would ignore it too
@@ -173,6 +173,31 @@ class Fleet:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", folder], check=True)
         self.mounts.append(folder)
 
+    def mount_ext4(self, folder):
+        """Its image has only what was synced, or has been in the cache for 30 s."""
+        image = folder.with_suffix(".image")
+        if not image.exists():
+            folder.mkdir()
+            eager = "lazy_itable_init=0,lazy_journal_init=0"
+            subprocess.run(
+                ["mkfs.ext4", "-qF", "-m0", "-E", eager, image, "160M"],
+                check=True,
+                stdout=subprocess.DEVNULL,
+            )
+            self.mounts.append(folder)
+        subprocess.run(["mount", "-o", "loop,commit=300", image, folder], check=True)
+
+    def cut_power(self, host):
+        """Its processes must have been stopped. It comes back with another boot id."""
+        home = self.home(host)
+        image, copy = home.with_suffix(".image"), home.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", image, copy], check=True)
+        self.hosts[host].kill()
+        subprocess.run(["umount", "-l", home], check=True)
+        copy.replace(image)
+        self.mount_ext4(home)
+        home.with_suffix(".boot").write_text(f"{uuid4()}\n")
+
     def serve(self, folder):
         """Through FUSE, whose calls block while its server is stopped, as on a hard NFS mount."""
         served = self.root / "served"
@@ -216,7 +241,11 @@ class Fleet:
     def inside(self, home):
         """A new machine has the address of the one that it replaces."""
         kind, _, host = home.name.rpartition("-")
-        return self.entries[int(host)] if kind else []
+        words = self.entries[int(host)] if kind else []
+        if (boot := home.with_suffix(".boot")).exists():
+            script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+            return [*words, "unshare", "-m", "sh", "-c", script, boot]
+        return words
 
     def gateway(self, home):
         if home not in self.gateways:
@@ -263,6 +292,8 @@ class Fleet:
             subprocess.run(["umount", "-l", folder], check=True)
             if keep:
                 copy.replace(folder)
+        for image in self.root.glob("*.image"):
+            image.unlink()
         if not keep:
             for folder in self.root.iterdir():
                 if folder.is_dir() and folder.name != "said":

@@ -215,6 +215,8 @@ def widen(plan, dice):
             plan.faults.insert(dice.randrange(len(plan.faults)), dice.choice(STORE_FAULTS))
     if plan.hosts > 1 and dice.random() < (0.8 if plan.store == "disks" else 0.3):
         plan.faults.insert(dice.randrange(len(plan.faults)), dice.choice(NETWORK_FAULTS))
+    if dice.random() < (0.9 if plan.store == "alone" else 0.35):
+        plan.faults.insert(0, dice.choice(["power_loss", "blackout"]))
     plan.hosts = min(plan.hosts, dice.choice([5, 5, 12]))  # each start of a host takes a core
     if plan.interims and plan.hosts > 1:
         plan.faults.insert(0, "orders_in_takeover")

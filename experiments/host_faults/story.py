@@ -32,8 +32,10 @@ class Story:
 
     def tell(self):
         fleet = self.fleet
-        if "full_disk" in self.plan.faults:
-            for host in range(fleet.size):
+        for host in range(fleet.size):
+            if {"power_loss", "blackout"} & {*self.plan.faults}:
+                fleet.mount_ext4(fleet.home(host))
+            elif "full_disk" in self.plan.faults:
                 fleet.mount(fleet.home(host))
         self.start_all()
         if not self.has_started(0):
@@ -436,6 +438,28 @@ class Story:
             time.sleep(1)
         self.kill_host(host)
         self.maybe_come_back(host)
+
+    def lose_power(self, hosts):
+        """False on new machines, whose disks are not of the kind that can."""
+        if self.fleet.home(0) not in self.fleet.mounts:
+            self.done.pop()
+            return False
+        self.fleet.note("no power on", hosts)
+        for host in hosts:
+            self.fleet.hosts[host].signal_all(signal.SIGSTOP)
+        time.sleep(0.3)  # for the syncs that are under way
+        for host in hosts:
+            self.fleet.cut_power(host)
+        return True
+
+    def power_loss(self, host):
+        if self.lose_power([host]):
+            self.come_back(host)
+            self.settle()
+
+    def blackout(self, _):
+        if self.lose_power(self.fleet.alive()):
+            self.resume(anew=False)
 
     def one_pair(self, host):
         """Two hosts cannot reach each other, and all others reach both."""
