@@ -90,7 +90,8 @@ Each kind of check has failed at least once, on one of these bugs or on a folder
 - It asked a thinned run's replay to go on beyond its tape, and asked for every order after two disks were wiped at once. The manual promises neither.
 - One attack was drawn with a lie of size 0, which rightly made a run inconclusive.
 - Its first relay blacked a load out, so that every such island was broken anyway and could hide a false break. Its first brief flaw was wrong in every round.
-- Its cut of all hosts also cuts each from itself, and it restarts hosts after a long outage although their run has ended. Both stay, since neither makes a check weaker.
+- Its cut of all hosts also cut each from itself, and it restarted hosts after a long outage although their run had ended.
+- **None of its cuts reached the ledger,** as [the second check](the-second-check-of-failing-hosts.md) found. They dropped only datagrams.
 
 ## Not tested
 

@@ -5,7 +5,7 @@
 
 It needs root, ip, nft, mkfs.ext4, cc, bindfs and minio. A run that fails a check keeps its folder,
 with all that was sent in record.txt and all that came back in said/. A seed fixes the plan, and not
-the timing. journal/host-faults-from-outside.md has the promises and the results.
+the timing. journal/the-second-check-of-failing-hosts.md has the promises and the results.
 """
 
 import argparse
