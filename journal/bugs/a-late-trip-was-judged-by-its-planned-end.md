@@ -11,4 +11,6 @@ So the judge saw no trip, beside a converter that flagged its limit. One machine
 With the same delay, a `cut`, a `sensor` fault and two kinds of `hijack` gave no false break.
 
 **Of the same kind.** The duty to catch a plain lie of a `spoof` ended in the event's planned round too. All rules now ask the hit when it lasts and when it lies.
-A late hijack or sensor fault kept its planned beginning, in case its node had run on unlogged. It now begins in the first round that its node logged, or in which another host heard it.
+A late hijack or sensor fault kept its planned beginning, in case its node had run on unlogged. It now begins in the first round in which its node may have run. For a helper, the other hosts' logs tell that.
+
+**My first form was wrong.** It took the end of a killed owner's log for the end of its rounds. But rows and stores can be ahead of that, so a liar that was rightly isolated in the lost rounds seemed honest, and `stale` broke. The check of host faults found it in seed 3143.

@@ -102,16 +102,19 @@ class Witness:
         return Spans(span for life in own for span in life.missed(seats[life.cell]))
 
     def may_have_run(self, first: int, until: int) -> bool:
-        """Whether it logged any of these rounds, or another machine may have heard it then."""
-        later = (life for life in self.lives if (life.successor or NEVER) > first)
-        due = [life for life in later if life is self.lives[0] or life.first_round < until]
-        return any(life.heard is None for life in due) or self.first_run(first, until) < until
+        return self.first_run(first, until) < until
 
     def first_run(self, first: int, until: int) -> int:
-        """The first of these rounds that it logged, or may have been heard in, or ``until``."""
-        heard = Spans(span for life in self.lives for span in life.heard or ())
-        ran = (self.logged | heard.widened(0, TIMELY_ROUNDS)).within(first, until)
-        return min((start for start, _ in ran), default=until)
+        """The first of these rounds that may have left a row or a store, or else ``until``.
+
+        Only other machines can tell that it did not run on after its log's end.
+        """
+        ran = self.logged
+        for life in self.lives:
+            begin = 0 if life is self.lives[0] else life.first_round
+            unheard = Spans([(begin, life.successor or NEVER)])
+            ran |= unheard if life.heard is None else life.heard.widened(0, TIMELY_ROUNDS)
+        return min((start for start, _ in ran.within(first, until)), default=until)
 
     def faults(
         self, nodes: list[str], ordered: dict[str, list[tuple[int, int | None]]]

@@ -359,14 +359,13 @@ def test_a_late_attack_or_fault_counts_from_its_plan_only_if_its_node_was_heard_
     assert rounds_of(found) == [(0, begins, 720)]
 
 
-@pytest.mark.parametrize(
-    ("logged", "first", "begins"), [(520, 530, 500), (490, 530, 530), (495, 495, 500)]
-)
-def test_a_lie_that_a_takeover_has_cut_short_counts_from_its_first_part(logged, first, begins):
+@pytest.mark.parametrize(("logged", "first"), [(520, 530), (500, 513), (490, 530), (495, 495)])
+def test_a_lie_that_a_takeover_has_cut_short_counts_from_its_first_part(logged, first):
+    """Rows and stores can be ahead of a killed machine's log."""
     prolonged = Prolonged(first, 0, 0, 570)
     lives = life(0, rounds=logged, end=None, successor=first), life(0, prolonged, first=first)
     found = derive(*lives, events=[hijack(500, A) | {"until": 540}])
-    assert rounds_of(found) == [(0, begins, 570)]
+    assert rounds_of(found) == [(0, 500, 570)]
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
