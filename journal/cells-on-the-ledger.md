@@ -62,6 +62,19 @@ All of this was on 4 cores of a machine that other work kept busy.
 | The launcher's memory | 112 to 117 MiB | No trend. |
 | The judge's memory | 111 to 127 MiB | It grew at nearly every resume. The earlier outlines explain 2.5 MiB of that, and the rest is not known. |
 
+**Ten resumes under a budget of disk.** `experiments/resumes.py --minutes 10` ran 192 controllers for 60,000 rounds, once before and once after a mend, at a load average of 150 to 850 on 32 cores. The first run was ended after eight starts. The second was `held`, and `verify` agreed. Its gaps after SIGKILL were 14 to 71 rounds.
+
+| in each start of 6,000 rounds | before | after |
+|---|---|---|
+| The judge's CPU, s | 9, 15, 18, 33, 35, 32, 32, 34 | 8, 15, 15, 15, 15, 14, 16, 15, 17, 17 |
+| Its most memory, MiB | 180, 191, 221, 228, 245, 258, 238, 229 | 193, 199, 220, 215, 234, 229, 219, 194, 202, 229 |
+| The launcher's, MiB | 173 to 190 | 177 to 198 |
+| Its CPU until `started`, s | 2.1 to 3.6 | 2.5 to 4.5, with no trend |
+
+Thinning had taken the rows that every checkpoint needs, so each resume judged the run from round 0. An order to thin now comes with a new checkpoint, and spares its rows.
+Each new judge also thinned all old files again. That was mended after these runs: on a copy of the log at round 56,000, a cold judge then took 4.6 s of CPU, and not 9.3 s.
+I had taken the judge's memory for a leak. Reading the old outlines costs 4 MiB at round 20,000 and 9 MiB at 56,000. The rest of the peak goes with the rounds that it has to catch up on: 162 MiB for 420, 178 for 405 and 218 for 944. Only the first part grows with the run.
+
 **Signals at any moment.** 68 random runs on one to three hosts, over a folder and the hosts' disks, each got 3 to 7 SIGTERMs or SIGKILLs, on one host or on all. They came 1.2 to 4.5 s apart, so many fell into a start. Every run was `held`, matched `verify`, and had no round twice. Four had a blemish:
 
 - In two, a host came back after the run had ended without it, and exited with 3.

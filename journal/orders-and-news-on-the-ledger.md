@@ -28,6 +28,8 @@ The event still needs its round before it is entered, and only its islands' owne
 
 Such an event was refused, yet stayed in the ledger and left the run inconclusive. Now an owner that has been asked for its round enters a note one lead before its end, after which the ledger takes no event for those islands. It reads all earlier ones as it does so. Owners that nobody has asked enter nothing, which saves a large fleet an entry for each host. No round waits for the note, so an owner that is cut off from the store can still miss an event.
 
+The launcher names the round by which every worker has a late event. A plant that lags reads it sooner, and a line that so opened one round before its record broke `agreement` on a sound island. The record now takes the plant's own word.
+
 A wrong guess: an owner whose cell had run its last round answered "too late". But a cell also ends when its islands are to move. It now answers so only at the scenario's end or after a stop.
 
 A bug that a model found from outside, by injecting just after a resume: a starting cell keeps asking whether a stop leaves it any rounds. That question took new events off the book and logged them, and they were never posted if the workers had been briefed already.
@@ -42,7 +44,7 @@ A confirmed segment can hold observations from rounds that it does not count yet
 
 Host 0 tells of the whole fleet, but must not download every host's rows. So it asks each writer for *glances* at its segments, and reads the store itself only for a writer that does not answer or is fenced. Both ways run the same function. That also tells what a destroyed host had confirmed and never passed on.
 
-At first a host 0 that restarted read every log from its first segment. After all hosts had been replaced, that would have downloaded the whole run before the verdict was printed: at 14 bytes a controller-round, 12 GB for 10,000 controllers and 15 minutes. Now it reads only the last 40 segments of a writer that was there before it and does not answer. The live page still reads everything, since its feed and its marks rest on the whole run.
+At first a host 0 that restarted read every log from its first segment. After all hosts had been replaced, that would have downloaded the whole run before the verdict was printed: at 14 bytes a controller-round, 12 GB for 10,000 controllers and 15 minutes. Now it reads only the last 40 segments of a writer that was there before it and does not answer. It reads nothing of a writer whose fence an earlier host 0 has outlived, since that one has told it. The live page still reads everything, since its feed and its marks rest on the whole run.
 
 Planned faults are no longer logged. The reader works them out from the scenario, the rounds that count, and the round in which each epoch says that it had an injected event. So an event is told once, and only if it ran.
 

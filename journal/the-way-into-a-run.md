@@ -45,6 +45,15 @@ So the guess was only a part of it. The main cause was a loop: slow hosts look s
 
 Those cores were full throughout, so the times say little about real machines. A fleet that joins for longer than the wait has its islands placed without the last few hosts. The five voters have a connection from each host for 40 s after the start and the end. Every host reads every entry, which is most of the start's cost. Reading many in one request is the next thing to try.
 
+**Whole hosts.** `experiments/many_hosts.py` later ran 128 launchers with 96 islands of 2, at the lowest priority on a machine with no idle core. All joined, and none was fenced in 11 minutes. The run was killed for want of cores 64 s after its stop, when 10 of 96 cells had ended. So this shows no time to the verdict.
+
+| one sample of 15 s | CPU of the launcher | its anonymous memory | TCP connections |
+|---|---|---|---|
+| The median host, and the greatest | 11% and 19% of a core | 44 and 47 MB | 16 and 60 |
+| Host 0 | 4% | 56 MB | 265 |
+
+Host 0 follows every log for its terminal, so its connections do grow with the fleet, by two for each host.
+
 ## The simulation, after these changes
 
 Seeds 300,000 to 307,999 broke no invariant. Half of the restarts now keep their votes. All runs got a verdict but 25 of the 539 that lost several disks. Islands were lost in 6 of those, and in 1 of the 2,068 rough runs. The simulation has neither the roll call nor the hand-over, which only tests of real seats cover.

@@ -188,9 +188,10 @@ class Deliveries:
         An event that several nodes carry out is in force once the last of them has it.
         """
         event, island = self._events[hit.event], self._island.name
+        actor = island if event.kind.target == "plant" else hit.node
         if late := self._prolonged.get(hit.event):
             hit.until = late.until if late.until <= self._rounds else None
-            hit.round = max(event.at, late.round)
+            hit.round = max(event.at, self._begun(late, actor))
             if event.kind.compromises or event.kind.attacks:  # a part may have run before
                 hit.round = self._homes[hit.node].first_run(event.at, hit.round)
         if hit.event in self._cut_short:
@@ -201,7 +202,6 @@ class Deliveries:
         if (order := self._order_of(hit.event)) is None:
             return True
         end = hit.until or self._rounds
-        actor = island if event.kind.target == "plant" else hit.node
         hit.round = max(hit.round, self._obeyed(order, actor))
         happened = hit.round < end
         if not happened and event.at < end:
@@ -218,6 +218,12 @@ class Deliveries:
                 for ends in ((a, b), (b, a)):
                     self._faults.add(Fault(first, hit.round, *ends, "silence", "order"))
         return happened
+
+    def _begun(self, late: Prolonged, actor: str) -> int:
+        """It names the round by which all have it. One that lags may read a late order sooner."""
+        posted = self._posted.get((self._homes[actor], late.event), -1)
+        read = self._read.get((actor, late.event), late.round)
+        return min(read, late.round) if posted >= late.round else late.round
 
     def miss(self, hit: Hit) -> None:
         """A crash or a pause did not happen. That is no mystery if its order was not there."""

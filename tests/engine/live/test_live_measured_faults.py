@@ -337,6 +337,17 @@ def test_an_event_that_runs_late_hits_for_as_long_as_it_was_prolonged(do):
     assert (rounds_of(found), found.faults) == ([(0, 620, 720)], [])
 
 
+@pytest.mark.parametrize(
+    ("posted", "read", "begins"), [(620, 617, 617), (621, 619, 619), (510, 508, 620)]
+)
+def test_a_plant_that_lags_begins_a_late_event_as_it_reads_it(posted, read, begins):
+    """Unless it had the order long before, and only a takeover has put the event off."""
+    event = {"at": 500, "until": 600, "do": "trip", "nodes": [A]}
+    seen = OrderPosted(posted, 0, 0), OrdersRead(read, "isle-0", 0), Prolonged(620, 0, 0, 720)
+    found = derive(life(0, *seen), events=[event], injected=[0])
+    assert rounds_of(found) == [(0, begins, 720)]
+
+
 @pytest.mark.parametrize("injected", [[], [0]])
 @pytest.mark.parametrize(
     ("keys", "silent_from", "begins"),
