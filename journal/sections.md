@@ -60,6 +60,10 @@ The last 400 runs were judged, and one failed. In seed 1001853, `stealth` is one
 
 `gridsieve fuzz --splits` fails in 17 of 400 seeds from 121000000, and the same seeds without splits in 15. Four are newly broken and two mended, and none has a false alarm. I traced four of the 17. Two have a `spoof` that swings its converter, and two a converter on a full disk. Every running node knew its section.
 
+**Once links could rest,** at ced77bec, 2,000 new seeds from 2000000 gave 1,952 of 1,970 openings in time, at a median of 20, and all reclosings, at 24. No healthy node was marked.
+In 17 of the 18 misses, `stealth` or `spoof` moved the mean of a section of 3 to 6 nodes by 0.010 to 0.028. In the other, a liar flapped a breaker that too few healthy nodes watched. The judge passes all 18, by its allowance and its assumption.
+In one more run a `spoof` was one of a section's two nodes, and kept the other at a share of 1.03 for 345 rounds, which breaks `safe`.
+
 ## What it costs where nothing splits
 
 The controller of 24f4531a ran against that of 769293bb, both with the older attacks, and under one judge.
