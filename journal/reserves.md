@@ -35,8 +35,47 @@ The two changes were not measured apart. My wrong guess was that the sag would d
 
 ## The judge
 
-A limit that moves counts as a load that moves, and widens `agreement`. Like batteries take turns to lead, so their limits leap between their share and 1.5 while nothing happens, which would have excused any disagreement. Such a limit now counts only as far as it moves its converter's share.
+A limit that moves counts as a load that moves, and widens `agreement`. But these limits mostly move where they do not bind. With two batteries in a calm grid, that widened the estimates' tolerance from 0.005 to 0.014. Such a limit now counts only as far as it moves its converter's share.
+
+## Beside a ramp
+
+A genset with a ramp has one step of room in each round, so the plan cannot use that as its capacity. It uses the rating, and a ceiling gives way when the load passes what the others can reach. Three things went wrong there, each found by a hand-made case and not by the fuzzer.
+
+| what happened | mend |
+|---|---|
+| With dynamics, the dip after each hand-over looked like a new deficit. A backup that should have charged gave half of the load for 1,000 rounds. | The genset rides out its dip first, and a small deficit gets a small margin. |
+| Charging took the genset's whole step, and the sensors' noise then collapsed the grid for a round. | Only half of a step counts, and charging starts softly. |
+| Without capacitors, any miss is a collapse before a limit can answer. | That plant settles once more in the same round. |
 
 ## A restart
 
 The one new state is how far a limit has given way. A new plant takes the recorded limit for that, and drops it in its first round if the plan is as wide. So the row has no new column.
+
+## Measured
+
+All on the virtual engine.
+
+**The hall** ([hall.toml](../examples/sites/hall.toml)) has 48 rectifiers and 192 rack batteries. While the rectifiers ran, the batteries gave under 0.001% of the energy. In 22 runs, all or some rectifiers tripped in start-up or at another point of the load's swing. No bus was outside its limits for more than 2 rounds, and no promise broke. That was before charging started softly.
+
+**The village** was tried with measured sun and a standard load curve, charges of 0.9, 0.5 and 0.2, no AC grid, and 1.3 times its load.
+
+| | charges when the first is empty | when the first home is shed |
+|---|---|---|
+| equal shares | 0.78, 0.30, 0 | 0.385, 0, 0 |
+| `share_by_charge` | all under 0.002 | 0, 0, 0 |
+
+**The fuzzer** drew 2,427 new runs of up to 32 controllers with `--reserves`. A third also had `--hardware`, half `--protection` and a quarter `--splits`. 1,748 had a standby source.
+
+| | result |
+|---|---|
+| Converters cut out; honest ones among them | 407; 0 |
+| False alarms | 0 |
+| Runs with over 0.1% of their energy unaccounted | 2, at 0.10% and 0.12%. Both had dynamics, a collapse and a liar that moves its converter. |
+| A battery's charge against its energy; the lines' losses against their true ohms | within 0.003%; 0.001% |
+| Runs in which a standby source began or ceased to give 5 times or more in 100 rounds | 33 |
+| The most often that its limit was released in 100 rounds, in those | 4 |
+| Runs in which the controllers failed | 220. Of the first 600, 52 failed, and 51 without these keys. |
+
+The other crossings are of a converter that is free, and that a liar swings or that hovers around no current. With their outages and relays, these runs are far harder than the plain draw.
+
+Before the capacitors had a place in the balance, 7 of 418 runs were over 0.1%, and one at 1.6%.

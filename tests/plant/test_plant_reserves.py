@@ -155,13 +155,14 @@ def test_batteries_that_share_by_charge_empty_and_fill_together(tmp_path, sun):
     assert done.verdict.status == "held" and not done.verdict.incidents
 
 
-def test_holding_back_excuses_no_other_disagreement(tmp_path):
-    """Not even while the limits of two like batteries come and go, as they take turns to lead."""
-    battery = {"capacity_kwh": 4e3, "initial_soc": 0.5}
-    lie = {"at": 250, "do": "hijack", "nodes": ["i/c"], "attack": "offset", "share": 0.05}
-    built = grid(a=battery, b=battery, events=[lie], control=PLAIN, rounds=700)
+def test_a_limit_that_moves_at_a_distance_widens_no_tolerance(tmp_path):
+    """The battery that leads has none, so two limits leap when the other takes the lead."""
+    a, b = {"capacity_kwh": 300, "initial_soc": 0.9}, {"capacity_kwh": 800, "initial_soc": 0.5}
+    built = grid(a=a, b=b, rounds=700)
     built.islands[0].share_by_charge = True
-    assert run(built, tmp_path).verdict.promises["agreement"] == "broken"
+    found = run(built, tmp_path).verdict.findings["agreement"]
+    limits = [one.limit for one in found.margins if "estimates" in one.clause]
+    assert found.status == "held" and limits == pytest.approx([0.005] * 2, abs=0.001)
 
 
 def test_a_new_plant_goes_on_with_a_limit_that_had_given_way():

@@ -20,6 +20,7 @@ def test_the_villages_batteries_reach_their_reserve_together_and_serve_every_hom
     assert np.ptp(soc.loc[0]) > 0.29 and np.ptp(soc.loc[1000:3200], axis=1).max() < 0.05
     assert soc.loc[:1599].min(axis=None) > 0.199 and soc.loc[2799].max() < 0.19
     assert done.verdict.status == "held" and not done.verdict.islands[0].energy.unserved_kwh
+    assert not done.verdict.islands[0].assumptions_left
 
 
 def test_the_halls_batteries_give_only_while_its_rectifiers_are_away():
