@@ -73,7 +73,7 @@ All of this was on 4 cores of a machine that other work kept busy.
 
 Thinning had taken the rows that every checkpoint needs, so each resume judged the run from round 0. An order to thin now comes with a new checkpoint, and spares its rows.
 Each new judge also thinned all old files again. That was mended after these runs: on a copy of the log at round 56,000, a cold judge then took 4.6 s of CPU, and not 9.3 s.
-I had taken the judge's memory for a leak. Reading the old outlines costs 4 MiB at round 20,000 and 9 MiB at 56,000. The rest of the peak goes with the rounds that it has to catch up on: 162 MiB for 420, 178 for 405 and 218 for 944. Only the first part grows with the run.
+I had taken the judge's memory for a leak. Reading the old outlines costs 4 MiB at round 20,000 and 9 MiB at 56,000. That part does grow with the run. The largest part is the rows that it has to catch up on: cold judges peaked at 162 and 178 MiB about 400 rounds behind, and at 218 MiB 944 rounds behind.
 
 **Signals at any moment.** 68 random runs on one to three hosts, over a folder and the hosts' disks, each got 3 to 7 SIGTERMs or SIGKILLs, on one host or on all. They came 1.2 to 4.5 s apart, so many fell into a start. Every run was `held`, matched `verify`, and had no round twice. Four had a blemish:
 

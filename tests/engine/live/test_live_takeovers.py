@@ -260,14 +260,11 @@ def test_an_island_whose_checkpoint_is_lost_costs_no_other_its_verdict(part, wri
 
 def test_no_round_runs_before_its_cells_checkpoint_is_synced(start, write, patched, tmp_path):
     write(scenario(20))
-    (tmp_path / "mine.py").write_text(TELLS_ITS_ROUND)
     (tmp_path / "hung").touch()
-    run = start("out", "--policy", "mine.py:Mine", env=patched(LOG_HANGS))
+    run = start("out", env=patched(LOG_HANGS))
     wait_for(lambda: (run.out / "keys.json").exists())  # which is written just before it
-    for path in tmp_path.glob("round-*"):  # of the warm-up
-        path.unlink()
     time.sleep(1)
-    early = list(tmp_path.glob("round-*"))
+    freed = time.time()
     (tmp_path / "hung").unlink()
     run.ends(0)
-    assert not early and (tmp_path / "round-19").exists()
+    assert run.manifest["started_unix"] > freed
