@@ -27,9 +27,8 @@ def played(actions, scenario=SCENARIO, **options):
 @pytest.mark.parametrize("agents", [[], ["isle/3"], {"isle/3": "detector"}], ids=str)
 def test_without_actions_it_is_the_virtual_run(agents):
     _, stepped = played(lambda _: {}, agents=agents)
-    is_users = agents == {"isle/3": "detector"}  # so it gets a message in each round
-    control = {"policy": RESTLESS if is_users else "screened"}
-    whole = gridsieve.run(SCENARIO | {"control": control}, engine="virtual")
+    own = {"policy": RESTLESS} if agents == {"isle/3": "detector"} else {}  # its links never rest
+    whole = gridsieve.run(SCENARIO | {"island": [ISLANDS[0] | own, ISLANDS[1]]}, engine="virtual")
     for table in ("rounds", "plant", "verdicts"):
         assert stepped.frame(table).equals(whole.frame(table)), table
     untested = (

@@ -136,8 +136,10 @@ class Simulation(Generic[Result]):
         self, job: Job, number: int, note: Callable[[bytes], object], watcher: Watcher, _: object
     ) -> World:
         """The other nodes of a detector's island run the policy itself, which is faster."""
-        part = job.parts[number]
-        control = replace(part.control, policy=self._policies[number])
+        part, policy = job.parts[number], self._policies[number]
+        if policy == "screened" != part.control.policy:
+            policy = classes.spec(agents.Bystander)
+        control = replace(part.control, policy=policy)
         kits = [
             kit
             if self.roles.get(kit.name) == "detector"

@@ -13,6 +13,7 @@ from gridsieve.control.neighbor import Finding, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.control.sample import Sample
+from gridsieve.control.screened import Screened
 from gridsieve.control.wire.packet import Packet
 
 MARKS = ("trusted", "suspect", "faulty", "hijacked")
@@ -87,6 +88,10 @@ class AgentLiar(Attack):
 
     def command(self) -> float | None:
         return self.setpoint + error if (error := self._lie().setpoint) else None
+
+
+class Bystander(Screened):
+    """``screened`` in a detector's island, whose links do not rest, as under any subclass."""
 
 
 @cache
