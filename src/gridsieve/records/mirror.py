@@ -38,7 +38,7 @@ from gridsieve.system import folders
 
 _LENGTH_BYTES = 4
 _LEAD_BYTES = _LENGTH_BYTES + len(MAGIC)
-_LOGS_AT_ONCE, _AT_ONCE = 4, 8  # that are fetched, and segments of each
+_AT_ONCE = 4  # segments that are fetched. More would hold up the fleet's own writes to the store.
 _RECENT = 256  # segments that are found without a search of their file
 
 P = ParamSpec("P")
@@ -75,7 +75,7 @@ class Mirror(Store):
         self._entries: list[bytes] | None = None
         self._logs: dict[str, _WritersLog] = {}
         self._passed_on: dict[Path, int] = {}  # each file's size by then
-        self._turns = asyncio.Semaphore(_LOGS_AT_ONCE)
+        self._turns = asyncio.Semaphore(_AT_ONCE)
         self._fetching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # so that none comes twice
 
     async def create(self, name: Name, value: bytes) -> bytes:
@@ -129,8 +129,12 @@ class Mirror(Store):
                 wanted[span.writer].update(span.segments)
         errors: list[BaseException] = []
 
+        async def fetch(name: Name) -> bytes:
+            async with self._turns:
+                return await inner.fetch(name)
+
         async def copy(id: str, numbers: set[int]) -> None:
-            async with self._fetching[id], self._turns:
+            async with self._fetching[id]:
                 if islands is None and ledger.writers[id].owns:
                     numbers.update(range(await inner.length(id)))
                 for folder in {self._folder, *beside} if numbers else ():
@@ -138,7 +142,7 @@ class Mirror(Store):
                 names = [Name(id, number) for number in sorted(numbers)]
                 for first in range(0, len(names), _AT_ONCE):
                     batch = names[first : first + _AT_ONCE]
-                    values = await asyncio.gather(*map(inner.fetch, batch), return_exceptions=True)
+                    values = await asyncio.gather(*map(fetch, batch), return_exceptions=True)
                     for name, value in zip(batch, values, strict=True):
                         if isinstance(value, BaseException):
                             errors.append(value)

@@ -210,8 +210,10 @@ class Dispatcher:
         """
         island, first = state.number, self._first
         for number, event in enumerate(self._book.agenda.events):
+            if event.until is None or (number, island) in self._prolonging:
+                continue
             part, late = event.by_island().get(self._names[island]), state.prolonged.get(number)
-            if part is None or part.until is None or (number, island) in self._prolonging:
+            if part is None:
                 continue
             owed = _owed(part, late.round if late else part.at, state.away_since(part), first)
             if late is not None and late.until > max(first, owed):
