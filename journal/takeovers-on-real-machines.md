@@ -67,3 +67,13 @@ One machine shows the starving too, once a host is overloaded. A survivor on 4 c
 ## The question for a second trial
 
 **Do those changes meet the target at its size, over the whole 15 minutes, and does `verify` agree?** The run on one machine had neither the fleet's scenario, nor logs of that length to fetch.
+
+## The second trial: a host's fetches held up its own writes
+
+With those changes, the islands of five lost hosts ran again after 33 to 54 s. `inject` took 4.3 s, and on notice all 13 saved everything and left in 2.0 to 2.8 s.
+But the last two hosts were fenced only after 66 s, and their islands ran again after 90 to 107 s. So this trial was ended after the notice.
+
+From the first start of a cell until a minute later, the store received half of the usual bytes, with its cores at a quarter. Each survivor had 32 fetches queued for the 16 threads through which it also writes, reads the ledger and watches the others. And a host counts another's silence only while its own writes are confirmed.
+My wrong guesses were that the watcher forgot a silent host, that the machines had outlived their destruction, and that the store was full of work. A host now fetches 4 segments at a time.
+
+**Does that meet the target?** The third trial asks it, on the same survivors.
