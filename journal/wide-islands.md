@@ -58,3 +58,5 @@ Too large a part lets the old aim move the voltage, whose estimates then agree l
 
 With an eighth, 299 of 300 new islands held: seeds 4000 to 4299, of which 86 span 26 hops or more. `agreement` was judged in at least 53% of each one's rounds. In seed 4124, share estimates were 0.0051 apart in round 200.
 It applies from 67 nodes, as the rule above does, so smaller islands keep their bits.
+
+Once links could rest, at ced77bec, 298 of 300 more islands held: seeds 5000 to 5299. `agreement` was judged in at least 53% of each one's rounds. The other two span 36 and 37 hops, and their share estimates were 0.007 and 0.010 apart in round 200.
