@@ -94,7 +94,7 @@ class Child:
         self.process: Fork | subprocess.Popen[bytes]
         self.pipe, far = multiprocessing.Pipe()
         parent = os.getpid()
-        with far, _holding(_TERMINAL_SIGNALS):
+        with far, holding_terminal_signals():
             if fresh:
                 flush_output()
                 self.process = subprocess.Popen(
@@ -192,18 +192,22 @@ def _run(parent: int, function: Callable[[Connection], object], pipe: Connection
     if signal.getsignal(signal.SIGTERM) != signal.SIG_IGN:  # else its parent goes on, and needs it
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    for number in _TERMINAL_SIGNALS:
-        signal.signal(number, signal.SIG_IGN)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, _TERMINAL_SIGNALS)
+    ignore_terminal_signals()
     threads.limit_openmp()
     with suppress(EOFError, ConnectionResetError):  # its parent has no more for it, or has died
         function(pipe)
 
 
+def ignore_terminal_signals() -> None:
+    for number in _TERMINAL_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _TERMINAL_SIGNALS)
+
+
 @contextmanager
-def _holding(signals: Sequence[int]) -> Iterator[None]:
-    """A child that is started in this block has these signals blocked."""
-    before = signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+def holding_terminal_signals() -> Iterator[None]:
+    """A child that is started in this block has them blocked, until it ignores them."""
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, _TERMINAL_SIGNALS)
     try:
         yield
     finally:

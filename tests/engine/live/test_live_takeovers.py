@@ -268,3 +268,16 @@ def test_no_round_runs_before_its_cells_checkpoint_is_synced(start, write, patch
     (tmp_path / "hung").unlink()
     run.ends(0)
     assert run.manifest["started_unix"] > freed
+
+
+CTRL_C_AS_IT_LOADS = """
+import os, signal, sys
+if "forkserver_root" in str(sys.orig_argv):
+    os.killpg(0, signal.SIGINT)
+"""
+
+
+def test_ctrl_c_while_a_cell_starts_is_no_failure(start, write, patched):
+    write(scenario(ENDLESS))
+    (run := start("out", env=patched(CTRL_C_AS_IT_LOADS))).ends(3)
+    assert "Traceback" not in run.text and "fork server" not in run.text

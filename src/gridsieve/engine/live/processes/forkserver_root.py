@@ -21,7 +21,7 @@ from gridsieve.engine.live.processes.worker import wait_for
 from gridsieve.engine.node import footprint
 from gridsieve.errors import SimulatorError
 from gridsieve.system import kernel, processes, threads
-from gridsieve.system.children import die_with
+from gridsieve.system.children import die_with, ignore_terminal_signals
 
 
 def main() -> None:
@@ -45,8 +45,8 @@ def _start(launcher: int, planned: int, gate: int) -> None:
     """A fork takes milliseconds, so several servers share the workers, each island's too."""
     die_with(launcher)
     gc.disable()
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
+    ignore_terminal_signals()
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the launcher decides how a run ends
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # a caller may have it ignored
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
     wait_for(gate)
