@@ -5,3 +5,4 @@
 **Cause.** A host took the ledger's list of outputs only once, when its own plug-ins had started. If the other host told of its log after that, this one still held the file for an input.
 
 **Mend.** It takes the list again whenever that grows. The test has host 1 tell only after host 0, which failed before.
+A host whose rounds are all over before the other has started can still fail so, with the message that says what to do.

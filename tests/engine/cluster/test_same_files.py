@@ -244,12 +244,14 @@ inputs.Inputs.settle = settle
 
 
 def test_a_log_that_another_host_empties_is_no_changed_input(part, write, tmp_path, patched):
-    write(scenario(40, islands=2))
+    write("open_ended = true\n" + scenario(ENDLESS, islands=2))
     (tmp_path / "mine.py").write_text(LOGGER.format('open("log.txt", "w").close()'))
     (tmp_path / "log.txt").write_text("earlier")
     options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
-    for host in part(0, 2, *options), part(1, 2, *options, env=patched(TELLS_LAST)):
-        host.ends(0)
+    first, second = part(0, 2, *options), part(1, 2, *options, env=patched(TELLS_LAST))
+    second.logs(10, island=1)
+    operator.stop(first.out)
+    first.ends(0)
 
 
 @pytest.mark.parametrize(
