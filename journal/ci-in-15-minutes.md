@@ -46,3 +46,14 @@ In the last, the builds and the lint took 2.3 minutes, the 9,078 tests without a
 
 **Missed.** `make quick` took 4 minutes and 40 s on 32 idle cores, without a compile, where three were wanted. Its tests took 231 s, which is 9,078 tests of a mean of 0.5 s of CPU, with no few to blame. Running the lint beside them would save about 50 s.
 The tests on the wall clock do not stand an overloaded disk, and CI has only 90 s to spare.
+
+## A second pass, at 14 minutes
+
+A sample of 204 tests took 119 s of CPU, 64% of it in child processes. The tests without a clock keep all cores busy, so only the idle stretches could be cut.
+
+| change | its own gain |
+|---|---|
+| The libraries are installed while gridsieve compiles. | What follows the build took 13 to 17 s on a busy machine. It had taken 25 s on the newest Python and over 45 s on the oldest. |
+| The tests' bytecode is cached meanwhile. | Where Python may write none, a worker collects in 9 s of CPU in place of 18, in each of two phases. |
+| The 150 seeds of the longest test are 150 cases. | Not measured by itself. It took 70 s and came late in the order, and the last 30 s of that phase had used under half of the cores. |
+| Not done: `gc.freeze` after collection, and showing a worker 4 cores in place of 16, so that it forks less | Together 115 s in place of 119, which is within the noise. |
