@@ -1,9 +1,10 @@
 """The example that joins a HELICS federation."""
 
-import socket
 import subprocess
 import sys
 from pathlib import Path
+
+from machine_share import free_port
 
 import gridsieve
 
@@ -24,27 +25,28 @@ while own.request_time(0.5) < 0.5:
 loads.publish([0.0, 100.0, 0.0, 0.0, 0.0, 0.0])
 while own.request_time(1000) < 1000:
     pass
-print(voltages.vector[0])
+with open("volts", "w") as file:  # HELICS prints its warnings
+    print(voltages.vector[0], file=file)
 own.disconnect()
 broker.wait_for_disconnect()
 """
 
 
 def test_each_federate_gets_the_others_values_and_the_federation_ends(shell):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{free_port()}"  # the broker takes the next one too
     (island,) = gridsieve.load("case-a").islands
     words = sys.executable, "-c", CHARGERS, address, island.name
-    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as other:
+    with subprocess.Popen(words, cwd=shell.folder, stdout=subprocess.PIPE, text=True) as other:
         try:
             other.stdout.readline()
             options = f'{{broker="{address}", loads="chargers/load_w"}}'
             plant = f"island.plant={EXAMPLE}:Federate", "--set", f"island.plant_options={options}"
             short = "--rounds", 100, "--set", "event=[]", "--no-report"
             shell("run", "case-a", "--engine", "virtual", "--out", "o", *short, "--set", *plant)
-            volts = float(other.communicate(timeout=60)[0])
+            other.communicate(timeout=60)
         finally:
             other.kill()
+    volts = float((shell.folder / "volts").read_text())
     assert abs(volts / island.volts - 1) < 0.05
     own = gridsieve.open_run(shell.folder / "o").frame("own_loads")
     drawn = own.query("power_kw > 0 or power_kw < 0")
