@@ -30,7 +30,8 @@ def patched(tmp_path):
     """Gives the environment in which every process of a command begins with this code."""
 
     def patched(code):
-        (tmp_path / "sitecustomize.py").write_text(code)
+        (draft := tmp_path / "draft").write_text(code)  # a command may be reading the last one
+        draft.replace(tmp_path / "sitecustomize.py")
         return {"PYTHONPATH": str(tmp_path)}
 
     return patched
