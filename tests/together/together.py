@@ -78,10 +78,10 @@ def draw(seed: int) -> Draw:
     drawn = (cases.generate_wide(1000 * seed + n, channels=True) for n in count())
     case = next(one for one in drawn if one.islands[0].size <= MOST_CONTROLLERS)
     case = api.resolve(case, rounds=ROUNDS)
-    if Random(f"together/{seed}/holding back").random() < 0.3:
-        case = hardware.add_reserves(case)
     if Random(f"together/{seed}/hardware").random() < 0.3:
         case = hardware.add_hardware(case)
+    if Random(f"together/{seed}/holding back").random() < 0.3:
+        case = hardware.add_reserves(case)
     if Random(f"together/{seed}/protection").random() < 0.4:
         case = hardware.add_protection(case)
     found = Draw(scenarios.to_dict(case))
@@ -284,7 +284,7 @@ def _check_energy(live: api.Run, island) -> None:
     now, sums = Schedule(live.scenario, island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)
-        if at.min() > 0.8 and round not in shed:  # lower down, loads give way
+        if 0.8 < at.min() <= at.max() <= 1.3 and round not in shed:  # else loads or sources fade
             loads = np.array(now.power_kw) + at * now.current_kw + at**2 * now.resistance_kw
             lost = sum(
                 (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
