@@ -50,8 +50,11 @@ All are from a machine of 32 cores that other tests kept busy.
 |---|---|---|---|
 | 100 to 199 | 88 | 11, of 19 with a killed host | 1, the write that is told of above |
 | 200 to 299, after that mend | 90 | 10, of 18 | 0 |
+| 1000 to 1099, with takeovers, resumes and splits | 93 | 6 | 1, [a disk that was put back](#across-takeovers-and-resumes) |
+| 2000 to 2099, after that mend | 91 | 9, of 20 with `--spread` and a failed host | 0 |
+| 3000 to 3099, with links at rest, and 14 with dynamics | 93 | 7, of 12 | 0 |
 
-All but one of those 21 had `--spread`. That one injects `garbage` about when its host is killed, so an isolation may have been stored in the lost rounds. In four more runs of its seed the lie fell into the outage, and all were identical.
+All but one of those 43 had `--spread`. That one injects `garbage` about when its host is killed, so an isolation may have been stored in the lost rounds. In four more runs of its seed the lie fell into the outage, and all were identical.
 
 **Size,** in Tarnvale's weather: 2.0 bytes for each controller and round in the log, where a segment's tapes are in zstd. In the folder, where each controller's is in bzip2, it is 1.7 in 1,000 rounds and 1.5 in Tarnvale's 3,000.
 
@@ -65,8 +68,10 @@ All but one of those 21 had `--spread`. That one injects `garbage` about when it
 `perf` laid the first version's 3.7 µs to cold memory, and not to its instructions. Four changes were made together, and were not timed apart: the codes became constants of a compiled module, a view for each length became one view, the tape's objects are made among a round's others, and its ring is prefetched.
 
 **Tarnvale** replays identically in 20.5 s on 8 cores, with its verdict, where it lasts 30 s in real time. That is 60 µs for each controller and round. It was run once.
+Later, every fourth of its islands replayed identically in 18.0, 26.1 and 29.0 s on 2 cores that other tests shared, at 64 to 70 µs. Its tape had 1.4 bytes for each controller and round. Noting where nothing left then took an island of 8 from 1.4 to 1.7, in one run each.
 
 **A step** of 16 controllers takes this many virtual rounds of CPU, on three seeds: 0.8 to 1.0 without an agent, 1.2 to 1.3 with an idle liar, 1.1 to 1.5 with one that lies, and 0.9 to 1.2 with a detector.
+Six later runs on a crowded machine gave 1.0 to 1.3, 1.3 to 1.6, 1.4 to 1.9 and 1.1 to 1.3. Against a virtual round that has a liar too, one that lies took 1.0, 1.2 and 1.5.
 
 ## What is left
 
