@@ -48,6 +48,15 @@ def test_a_replay_of_one_round_is_isolated_on_links_at_rest(at, age, tmp_path):
     assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
 
 
+@pytest.mark.parametrize("at", [300, 301, 302])
+@pytest.mark.parametrize("age", [29, 30, 31])
+def test_it_is_so_although_the_replayers_last_beat_was_lost(at, age, tmp_path):
+    replay = hijack("L", at, "replay", until=at + 1, plays="message") | {"age": age}
+    lost = {"at": at - 3, "until": at, "do": "cut", "nodes": "L", "one_way": True}
+    found = isolations(tmp_path, [replay, lost], 310)[1]
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+
+
 @pytest.mark.parametrize("to_round", [0, 106, 1100, 1 << 31])
 def test_a_wild_round_number_is_proof_by_itself(to_round, tmp_path):
     wild = hijack("L", 100, "", until=101, round=to_round) | {"attack": f"{PLUG_INS}:WildRound"}

@@ -10,7 +10,8 @@ that has heard what all the others heard:
 - the message does not fit its own gate, or does not continue from the sender's last, or from
   that of its last beat;
 - it repeats another round's message, which had a noisy sample or was not at rest;
-- another message quotes that very round truly.
+- another message quotes that very round truly, before it or after it;
+- the quote's age is not the one in the datagram's lease.
 
 A node that has restarted does not know its older words. It takes any false quote for those, if the
 message does not fit its own gate.
@@ -112,6 +113,8 @@ class ReplayScreen:
             Speaker(site.grid.make(node).accuracy.voltage_jitters) for node in site.neighbors
         ]
         self._said = vec[float]([nan] * _KEPT_ROUNDS)
+        self.has_misquoted = False  # the last message did, without a second sign
+        self.exposed: i64 = 0  # the slots whose misquotes a later message has contradicted
         self._first_said_at: i64 = NEVER
         # The last few rounds, each followed by how it was quoted: a bit for each slot that gave it
         # old words, and one if anybody gave it the true ones.
@@ -127,13 +130,15 @@ class ReplayScreen:
     def forget(self, slot: i64) -> None:
         self._speakers[slot].forget()
 
-    def hear(self, slot: i64, message: Message) -> bool:
+    def hear(self, slot: i64, message: Message, lease: i64) -> bool:
         """Note a message. True if it is an old one, dated anew."""
         speaker = self._speakers[slot]
-        if self._misquotes(slot, message) and (
+        self.has_misquoted = self._misquotes(slot, message)
+        if self.has_misquoted and (
             self._gate.misfits(message)
             or speaker.contradicts_itself(message)
             or self._is_contradicted(slot)
+            or self._belies(lease, message)
         ):
             return True
         if speaker.jumps_back(message, self._gate):
@@ -151,10 +156,20 @@ class ReplayScreen:
             if self._quoted[at] == round:
                 quote = message.of_quote(place, VOLTAGE) + message.of_quote(place, SHARE)
                 if quote == self._said[round % _KEPT_ROUNDS]:
+                    misquoters = self._quoted[at + 1] & ~_TRULY
+                    if misquoters and _count(self._said, quote) == 1:
+                        self.exposed |= misquoters
                     self._quoted[at + 1] |= _TRULY
                 elif _count(self._said, quote) or self._may_be_forgotten(message):
                     self._quoted[at + 1] |= 1 << slot
                     return True
+        return False
+
+    def _belies(self, lease: i64, message: Message) -> bool:
+        """An honest node quotes the very message that its lease names."""
+        for place in range(message.quote_count):
+            if lease > 0 and message.of_quote(place, NODE) == self._me:
+                return max(message.of_quote(place, AGE), 0.0) != float(lease - 1)
         return False
 
     def _may_be_forgotten(self, message: Message) -> bool:

@@ -113,6 +113,7 @@ class Screen:
         voltage_slack, share_slack = policy.gate_slack()
         self._gate = Gate(keyring, voltage_slack, share_slack)
         self._replays = ReplayScreen(site, self._gate)
+        self._misquotes: dict[int, list[bytes]] = {}  # by slot: the evidence of its last
 
     def issue(self, message: Message) -> None:
         """Put this node's gate into its message. While it joins, it takes no estimates."""
@@ -127,6 +128,16 @@ class Screen:
     def forget(self, slot: i64) -> None:
         """The link has a new key."""
         self._replays.forget(slot)
+        self._misquotes.pop(slot, None)
+
+    def has_exposed(self) -> bool:
+        return self._replays.exposed != 0
+
+    def take_exposed(self) -> list[tuple[int, list[bytes]]]:
+        """The slots and evidence of earlier messages that the last one has shown to be replays."""
+        exposed, self._replays.exposed = self._replays.exposed, 0
+        slots = [slot for slot in self._misquotes if exposed >> slot & 1]
+        return [(slot, self._misquotes.pop(slot)) for slot in slots]
 
     def check(self, slot: i64, packet: Packet) -> str:
         """The reason to isolate its sender, or nothing."""
@@ -143,8 +154,11 @@ class Screen:
             return WRONG_ROUND
         # Its quote may be of an earlier life, or one that a plug-in has edited.
         checkable = packet.echo == self._incarnation and vouches(message, self._policy)
-        if checkable and self._replays.hear(slot, message):
-            return REPLAYED
+        if checkable:
+            if self._replays.hear(slot, message, packet.lease):
+                return REPLAYED
+            if self._replays.has_misquoted:
+                self._misquotes[slot] = evidence_of(packet)
         gate = self._gate
         if offers(packet) and not contains(gate.bounds, message.est_voltage, message.est_share):
             return "" if gate.issued(packet.echo_gate, packet.echo_stamp) else FORGED_GATE
