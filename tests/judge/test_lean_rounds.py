@@ -70,6 +70,8 @@ def test_the_slowest_links_alone_let_an_island_agree_in_time(tmp_path_factory):
 
 
 @slow_news
-def test_a_wide_island_that_starts_in_lean_rounds_agrees_in_time(tmp_path):
-    case = replace(generate(93000057), seed=1, rounds=230, events=[])
-    assert trial(case, LONGEST_STRIDE, tmp_path).failures == []
+def test_a_wide_island_that_starts_in_lean_rounds_agrees_in_time(tmp_path_factory):
+    """One seed in fifty failed, which is the first of these."""
+    for seed in range(39, 200):
+        case = replace(generate(93000057), seed=seed, rounds=230, events=[])
+        assert trial(case, LONGEST_STRIDE, tmp_path_factory.mktemp("run")).failures == []
