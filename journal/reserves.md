@@ -33,6 +33,9 @@ A ceiling of just the shortfall leaves nobody to hold the voltage once the other
 
 The two changes were not measured apart. My wrong guess was that the sag would do as the only signal. Beside a converter that does not follow, the others sat at their limit and shed load until the voltage reached the band's edge, which is where the controllers are weakest.
 
+A limit also yields to a bus one line away. Before, a load beside an idle backup stayed under its limit for good. On 648 paired runs, that took those with any broken promise from 176 to 173, and made none worse in that way. Four of the others now have no cause, as the freed converter might have saved them.
+The section's lowest bus was not tried: a far one that no reserve can lift would drain them all.
+
 ## The judge
 
 A limit that moves counts as a load that moves, and widens `agreement`. But these limits mostly move where they do not bind. With two batteries in a calm grid, that widened the estimates' tolerance from 0.005 to 0.014. Such a limit now counts only as far as it moves its converter's share.
@@ -53,9 +56,9 @@ The one new state is how far a limit has given way. A new plant takes the record
 
 ## Measured
 
-All on the virtual engine.
+All on the virtual engine. The fuzzer's runs were made before a limit yielded to the next bus, and before calm links rested.
 
-**The hall** ([hall.toml](../examples/sites/hall.toml)) has 48 rectifiers and 192 rack batteries. While the rectifiers ran, the batteries gave under 0.001% of the energy. In 22 runs, all or some rectifiers tripped in start-up or at another point of the load's swing. No bus was outside its limits for more than 2 rounds, and no promise broke. That was before charging started softly.
+**The hall** ([hall.toml](../examples/sites/hall.toml)) has 48 rectifiers and 192 rack batteries. While the rectifiers ran, the batteries gave under 0.001% of the energy. In 22 runs, all or some rectifiers tripped in start-up or at another point of the load's swing. No bus was outside its limits for more than 2 rounds, and no promise broke.
 
 **The village** was tried with measured sun and a standard load curve, charges of 0.9, 0.5 and 0.2, no AC grid, and 1.3 times its load.
 

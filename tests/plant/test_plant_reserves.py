@@ -100,6 +100,15 @@ def test_behind_a_weak_line_it_gives_what_keeps_its_bus_in_the_band(tmp_path, dy
     assert switches(share.loc[20:]) == 0 and np.ptp(share.loc[400:]) < 0.02
 
 
+def test_it_also_holds_up_a_bus_at_the_end_of_its_own_line(tmp_path):
+    built = grid(b=BACKUP, x={"load_kw": 30}, rounds=500)
+    lines = built.islands[0].lines
+    lines[0].ohm = lines[1].ohm = 0.4
+    lines[3].start, lines[3].ohm = "b", 0.2
+    done = run(built, tmp_path)
+    assert done.verdict.status == "held" and not done.verdict.incidents
+
+
 def test_it_relieves_converters_that_one_which_does_not_follow_has_filled(tmp_path):
     idle = {"at": 250, "do": "hijack", "nodes": ["i/0"], "attack": "drive"}
     island = {"name": "i", "controllers": 6, "load": 0.7, "rating_spread": 1, "degree": 4}

@@ -17,7 +17,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.plant.battery import Battery
-from gridsieve.plant.circuit import BROWNOUT
+from gridsieve.plant.circuit import BROWNOUT, line_ends
 from gridsieve.plant.mesh import zeros
 from gridsieve.plant.section import LastRound, Section
 from gridsieve.scenario.equipment import most_share
@@ -48,6 +48,7 @@ class _Holder:
     def __init__(self, at: int, bus: Bus, droop: float, battery: Battery | None) -> None:
         self.at: i64 = at
         self.rating, self.droop, self.battery = bus.rating_kw or 0.0, bus.droop or droop, battery
+        self.near = [at]  # its bus and its lines' far ends, which its controller guards too
         self._rank: i64 = _ORDINARY
         if bus.standby:
             self._rank = _STANDBY_LINK if battery is None else _STANDBY_BATTERY
@@ -101,6 +102,9 @@ class Reserves:
             for at, bus in enumerate(island.converters)
             if holds_back[at]
         ]
+        ends = line_ends(island)
+        for one in self._holders:
+            one.near += [b if a == one.at else a for a, b in ends if one.at in (a, b)]
         self._rating = vec[float](island.base_kw)
         self._weight = zeros(len(holds_back))
 
@@ -223,15 +227,16 @@ class Reserves:
             floors[one.at] = min(floors[one.at], floor)
 
     def _yield_to_strain(self, section: Section, holders: list[_Holder]) -> None:
-        """A ceiling gives way at once, and returns only as its bus and the others have room.
+        """A ceiling gives way at once, and returns only as its buses and the others have room.
 
-        So if the cause lasts, it comes to rest with that bus just inside the band, or them full.
+        So if the cause lasts, it comes to rest with a bus just inside the band, or them full.
         """
         last, ceilings = self._last, self._schedule.max_share
         handed = self._handed_share(section, holders)
         for one in holders:
             ceiling, share = one.yielded_ceiling, last.share[one.at]
-            room = (last.voltage[one.at] - self._low) / one.droop
+            lowest = min([last.voltage[bus] for bus in one.near if section.has(bus)])
+            room = (lowest - self._low) / one.droop
             if room < 0.0 or handed < 0.0:
                 ceiling = max(ceiling, share - min(room, handed))
             else:
