@@ -88,7 +88,8 @@ A section with neither source nor load also floated at nominal on the static pla
 Later, 5,000 seeds from 140000000 ran under a3b90305's controller and under that of f1b457b2, with the same attacks and judge. The old one failed in 150, and the new one in those and three more.
 Each of the three opens a line that splits nothing, and share estimates part: by 0.0050, 0.0052 and 0.014. They are chance. A contact that changes makes its watchers sign out of turn, which shifts all later readings. With 20 new seeds for each of those scenarios, 23 of 60 runs failed, and 25 with no contact wired. Neither controller broke `range`, `hold` or `durable`. Both broke `stale` in seed 140002956, where meters beside two spoofers called themselves `faulty`. [That is mended](a-meters-witnesses.md#a-bus-that-swings).
 
-On 2,000 more seeds from 150000000, the controller of dba550b7 failed in 87, and that of ced77bec, whose links rest, in 88: two were mended and three newly broken. Neither broke `range`, `hold`, `stale` or `durable`.
+On 2,000 more seeds from 150000000, the controller of dba550b7 failed in 87, and that of ced77bec, whose links rest, in 88: two were mended and three newly broken.
+On the next 3,000 the older one ran with no contact wired, which is as near to a3b90305's controller as today's attacks can run. It failed in 149, and the newer in 148: six were mended and five newly broken. So each failed in 236 of the 5,000. Neither had a false alarm, or broke `range`, `hold`, `stale` or `durable`.
 
 The ferry held all promises live, with its liar, and also with an injected opening and a stuck contact. Under `average`, `cooperative` and `trim` it broke `agreement` and `safe`.
 
