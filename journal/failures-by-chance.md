@@ -1,13 +1,13 @@
 # Finding the tests that fail by chance
 
-**Problem.** Five full runs of CI in a row each failed one or two of 9,400 tests, and never the same ones. To wait for the next failure takes 14 minutes, and finds one.
+**Problem.** Four full runs of CI in a row each failed by chance, most in one or two of 9,400 tests, and never the same ones. To wait for the next failure takes 14 minutes, and finds one.
 
 ## Making them likelier
 
 | method | what ran | failures |
 |---|---|---|
 | CI on a busy machine, twice | All tests | 3 |
-| Two tests on the wall clock share each pair of cores, and a real-time process takes each core for 45 ms every 2 s, as a hypervisor does | 1,300 runs of 622 tests | 9 |
+| Two tests on the wall clock share each pair of cores, and a real-time process takes each core for 45 ms every 2 s, as a hypervisor does | 1,470 runs of 635 tests | 10 |
 | Eight workers at the lowest priority, under a load of 100 to 650 on 32 cores | 10,400 runs of the tests without a clock | 1 |
 | Six workers on one busy core, where a test took over ten times its CPU time | The 182 cases without a clock that have a sleep, a deadline or a watchdog | 0 |
 
@@ -29,7 +29,7 @@
 | A patch had no effect. | The fixture wrote it again for each host, and host 0 read the empty file. | The fixture renames it into place. |
 | An island got no round. | The test sorted segments as text, and so damaged the last of eleven. | It sorts by number. |
 
-**Left as they are.** A rig's run lost 5.2% of its rounds, and a run in strict time lost 18% and with them an injected event. Both verdicts said so, and were rightly inconclusive. Such tests need the two cores that CI gives them: a rig does not wait.
+**Left as they are.** A rig's run lost 5.2% of its rounds, and a run in strict time lost 18% and with them an injected event. In a third, a pause that a test holds back came 27 rounds late, where 10 are allowed. All three verdicts said so, and were rightly inconclusive. Such tests need the two cores that CI gives them: a rig does not wait.
 
 ## Processes that a test leaves
 
