@@ -81,4 +81,7 @@ All on the virtual engine. The fuzzer's runs were made before a limit yielded to
 
 The other crossings are of a converter that is free, and that a liar swings or that hovers around no current. With their outages and relays, these runs are far harder than the plain draw.
 
+Another 1,978 new runs were made with both of those later changes. 380 converters were cut out, none of them honest, and no run had a false alarm. 184 runs failed, and 23 had 5 crossings or more; their limits were not counted.
+Five left over 0.1% unaccounted, and 0.55% at most. All five had dynamics, with a collapse or a liar that moves its converter. The records have only the ends of the rounds, so closing that gap would take each round's mean power.
+
 Before the capacitors had a place in the balance, 7 of 418 runs were over 0.1%, and one at 1.6%.
