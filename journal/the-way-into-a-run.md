@@ -52,11 +52,16 @@ Those cores were full throughout, so the times say little about real machines. A
 | The median host, and the greatest | 11% and 19% of a core | 44 and 47 MB | 16 and 60 |
 | Host 0 | 4% | 56 MB | 265 |
 
+With 8 hosts, the median one took 12% of a core with its judge, and had 17 connections. Host 0 had 26.
+
 Host 0 follows every log for its terminal, so its connections do grow with the fleet, by two for each host.
 
 ## The simulation, after these changes
 
 Seeds 300,000 to 307,999 broke no invariant. Half of the restarts now keep their votes. All runs got a verdict but 25 of the 539 that lost several disks. Islands were lost in 6 of those, and in 1 of the 2,068 rough runs. The simulation has neither the roll call nor the hand-over, which only tests of real seats cover.
+
+With hosts that decline islands, a run from seed 400,000 found a real hole at seed 416,018. A host's watcher could fence its own earlier start before the heir had published what was on its disk, which rolled its stores back. Any fence now publishes that first.
+Seeds 500,000 to 545,999 then ran. Two failed the audit's count of copies. In 505,401 it asked for copies of a void segment, which was its own mistake. In 530,848 a host was away for 8 of the 12 s that the audit allows, and had its copies 0.4 s too late. That seed still fails. Islands were lost in 15 of the 11,519 rough runs, and in 21 of the 2,806 that lost several disks.
 
 ## Not done
 
