@@ -298,13 +298,11 @@ class Story:
         ballast.unlink()
 
     def resume(self, anew=True):
-        """With a store, mostly on fewer machines, which are new."""
+        """With a store, mostly on fewer machines. Those are new, and their --out is another."""
         fleet = self.fleet
-        if anew and fleet.place and self.dice.random() < 0.7:
+        if anew and fleet.place and "--resume" in fleet.options and self.dice.random() < 0.7:
             fleet.generation += 1
-            fewer, fleet.hosts = self.dice.randint(2, max(2, fleet.size - 1)), {}
-            if "--resume" in fleet.options:
-                fleet.size = fewer
+            fleet.size, fleet.hosts = self.dice.randint(2, max(2, fleet.size - 1)), {}
         else:
             self.own_disks += fleet.size
         self.start_all()
