@@ -377,9 +377,13 @@ class Story:
         """So long that hosts may give up. They are then given their commands again."""
         hosts = self.fleet.alive()
         self.silent_store(host, 2 * WAIT_S + 6)
-        for host in () if self.has_verdict() else set(hosts) - set(self.fleet.alive()):
+        gone = () if self.has_verdict() else set(hosts) - set(self.fleet.alive())
+        for host in gone:  # together, since each may need the others' votes
             self.fleet.hosts[host].harmed = True
-            self.come_back(host)
+            self.own_disks += 1
+            self.fleet.start(host)
+        for host in gone:
+            self.has_started(host)
 
     def orders_in_takeover(self, host):
         """Splits are ordered as the owner dies, while there is none, or as the next one starts."""
