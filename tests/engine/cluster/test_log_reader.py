@@ -1,0 +1,29 @@
+"""A takeover gives an island up if a segment is ``Damaged``, so only a lost one may be."""
+
+from contextlib import closing
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from gridsieve.engine.cluster.log_reader import LogReader
+from gridsieve.engine.cluster.loop import Loop
+from gridsieve.ledger.entries import Segment, encode
+from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Damaged, Name
+
+NAME, SEGMENT = Name("0" * 16, 0), Segment([], b"rows")
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="any two failed reads pass for a loss")
+def test_a_segment_is_not_lost_because_its_store_has_throttled_two_reads():
+    throttled = ConnectionError("Please reduce your request rate.")
+    store = Mock(fetch=AsyncMock(side_effect=[throttled, encode(NAME, SEGMENT), throttled]))
+    clock = Mock(return_value=0.0)
+    with closing(Loop()) as loop:
+        reader = LogReader(loop, store, Ledger(), clock, 60.0, str)
+        with pytest.raises(ConnectionError):
+            reader.counted_segment(NAME.series, 0)
+        assert reader.counted_segment(NAME.series, 0) == SEGMENT
+        clock.return_value = 61.0
+        with pytest.raises(ConnectionError):
+            reader.counted_segment(NAME.series, 0)
