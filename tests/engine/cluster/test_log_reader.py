@@ -27,3 +27,12 @@ def test_a_segment_is_not_lost_because_its_store_has_throttled_two_reads():
         clock.return_value = 61.0
         with pytest.raises(ConnectionError):
             reader.counted_segment(NAME.series, 0)
+
+
+@pytest.mark.parametrize(("second", "lost"), [(None, None), (ConnectionError("again"), "again")])
+def test_a_long_fetch_is_tried_again_before_anything_counts_as_lost(second, lost):
+    tries = AsyncMock(side_effect=[ConnectionError("no answer"), second])
+    store = Mock(fetch_spans=tries)
+    with closing(Loop()) as loop:
+        reader = LogReader(loop, store, Ledger(), lambda: 61.0 * tries.await_count, 60.0, str)
+        assert reader.fetch([0]).result() == lost

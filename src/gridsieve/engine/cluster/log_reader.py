@@ -1,6 +1,7 @@
 """Any writer's segments from the run's store. The calls block, and any thread may make them."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
@@ -67,7 +68,7 @@ class LogReader:
             job.close()
 
     async def _fetch(self, islands: Collection[int] | None) -> str | None:
-        since = self.answered_s()
+        since = math.inf  # the first failure, as long logs alone can take that long
         while True:
             try:
                 await self.store.fetch_spans(self.ledger, islands)
@@ -75,6 +76,7 @@ class LogReader:
             except Damaged as error:
                 return str(error)
             except OSError as error:
+                since = min(since, self.answered_s())
                 if self.answered_s() > since + self.lost_after_s:
                     return self.explain(error)
             await asyncio.sleep(_RETRY_S)
