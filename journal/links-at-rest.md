@@ -45,7 +45,7 @@ CPU in µs for a controller's round, for the squall of 1,000 in strict time on 1
 ## Heartbeats
 
 An island of 60 signs 0.75 readings a round, so no link would rest if each had to go on at once. One that only renews the last waits for the beat, while its age plus a beat for each hop to the furthest node is within the flood's 50 rounds. In a wide island that is never.
-At first I let any move short of news wait. Share estimates then lay 13% further apart, at 0.13 of their tolerance on average, as nodes held different boards for longer. Now a move of over 0.004 goes on at once.
+At first I let any move short of news wait. Share estimates then lay 12% further apart, as nodes held different boards for longer. Now a move of over 0.004 goes on at once, which leaves 7%.
 
 ## What I had wrong
 
@@ -53,13 +53,64 @@ At first I let any move short of news wait. Share estimates then lay 13% further
 So `spoof` and `drive` keep the beat. A draft that stays behind is on record as a lie that was lost, which starts deadlines no later than before.
 
 **A replay of one round got away.** Its proof needs the message before it, and at rest that was not sent. Each message now has the sum of the estimates of its sender's last beat, in one more word, and the receiver holds that against what it heard.
+That was not enough. After a lost beat nothing was left to hold it against, and a model that had not written the code found `caught` broken in 35 of 300 seeds, where it had been 10.
+Now a false quote is also held against true ones that come after it, and against the age in the datagram's own lease. That leaves 5 of 300.
 The check for a leap of the estimates has the same need. It matters only behind a wide gate, so a wide gate counts as news.
 
 **Stepped voltmeters.** One test with steps of 1% began to fail, and an expected failure to pass. Over 300 seeds of the first, 40 broke `agreement` before and 43 with rest, so single runs there are a toss. No link rests on such an island. That is caution, and no measured gain.
 
 ## The trials
 
-Of 2,131 fuzzed scenarios from seed 91,000,000, 85 failed without rest, and 86 with an earlier build that let wider heartbeats wait. Neither had a false alarm, and liars were isolated in the same rounds.
+These are 4,000 usual and 1,000 wide scenarios from seed 91,000,000, on `0efbfb83` with and without this change, and before the last mend of replays. No liar lulls in them.
+
+| | without rest | with it |
+|---|---|---|
+| failed: usual; wide | 158; 38 | 157; 38 |
+| of those, only here | 8 | 7 |
+| unsafe with a cause; false alarms | 412; 0 | 414; 0 |
+| rounds to isolation, as a part of their limit: mean of the runs' worst | 0.094 | 0.094 |
+| the same until the island leaves the liar out | 0.112 | 0.112 |
+| share estimates apart, as a part of their tolerance | 0.113 | 0.121 |
+
+All seven new failures have estimates just apart, among liars or broken sensors. I ran each again with other seeds of its noise and weather.
+
+| seed | part of the tolerance: without rest, with it | other seeds that fail: without, with |
+|---|---|---|
+| 91000358, wide | 0.996, 1.016 | 0, 0 of 12 |
+| 91001117 | 0.78, 1.015 | 5, 2 of 12 |
+| 91001492 | under 0.75, 7.0 | 2, 0 of 12 |
+| 91002522 | 0.996, 1.008 | 1, 0 of 12 |
+| 91002602 | 0.87, 1.023 | 4, 5 of 12 |
+| 91003053 | 0.998 of the shares', 1.12 of the voltages'. It also breaks `safe`'s 20 rounds, with a cause. | 1, 1 of 4 |
+| 91003354 | 0.999, 1.020 | 4, 3 of 12 |
+
+In 91001492 a cut leaves a minority beside `stealth`. With rest a node came to suspect that liar in round 343, and its piece then swung.
+Four converters, three of them at a limit behind a droop of 0.01, break `agreement` in 14 of 40 seeds without rest and in 16 with it. A test of one such seed had passed by luck.
+
+With `lull`, a liar sends only in every third round, and gives a lease for whatever it is sent. `fuzz` and `attack` draw that for a quarter of the `byzantine` tactics and forgers.
+In 240 of those scenarios with all such liars lulling, 10 failed where 9 had. The new one, 91000537, has a meter that is trusted again too soon, and fails alike on links that never rest. In two, a forger took all of its 50 rounds to be left out. I did not trace those.
+After the last mend, 138 other scenarios with `replay` or `frame` had no false alarm.
+
+## Against `a3b90305`
+
+`ba750849` took turns with it on the seeds 60311 to 60313, in strict time on 16 cores. The host took cores away during the first squall of `a3b90305`. This is before the ring of turns.
+
+| µs for a controller's round | `a3b90305` | `ba750849` | target | |
+|---|---|---|---|---|
+| the squall | 140, 109, 114 | 92, 99, 108 | 0.55 of it | missed: 0.91 and 0.95 in the quiet pairs |
+| the squall of 500 | 109, 107, 107 | 90, 90, 93 | 0.7 | missed: 0.85 |
+| the surge's first 900 rounds, with dense islands whose loads swing | 122, 118, 116 | 102, 99, 100 | 0.7 | missed: 0.84 |
+| the controllers' own processes at rest | 93, 85, 92 | 67, 74, 75 | | |
+| the attack's first 20 rounds | 161, 148, 151 | 141, 149, 157 | 1.3 of the row above | missed: 2.0 to 2.1, from 1.6 to 1.8 |
+| 500 with an empty subclass | 311, 306, 319 | 193, 186, 209 | 1.3 of the built-in | missed: 2.1 to 2.2 |
+| virtual islands of 16 | 9.0, 7.5, 11.3 | 5.8, 6.3, 7.4 | | |
+| the same with an empty subclass | 17, 15, 19 | 12, 14, 15 | 1.3 | missed: 2.0 to 2.3 |
+| virtual islands of 256 | 43, 34, 46 | 33, 35, 38 | twice those of 16 | missed: 5.1 to 5.7 |
+
+**The peak did not get cheaper,** since every link has news then. The three ratios got worse, because only their denominator fell.
+In one profile on a busy machine, the peak cost 98 µs more than rest: 24 in the kernel, 24 in compiled Python, 17 in the interpreter's library and 14 in signatures. No function had over 3 of that. Records had about 6 of the compiled part, so handling them in place was not built.
+
+A link at rest brings nothing in most rounds, and each of those made the receipts ask the kernel for the socket's drops, at 1.3 µs. Four rounds now share one look. That was not timed apart.
 
 ## What it costs
 
