@@ -66,7 +66,7 @@ The driver now asks for that isolation within the promised 100 rounds, and leave
 | A brief hijack that a kill had put off ran while its liar was joining, so the run was inconclusive: 4 of 4. An earlier mend had been tested only by its arithmetic. | A review of 965b28b9, and hijacks of 3 rounds back to back | Mended, unless its reinstatement falls into the gap too |
 | **A sound run was `broken`.** A kill fell just after a hijack's first lie. The hijack ran again later and was dated from then, so the true isolation counted as false. A change made during the check had brought this. | Seed 3143, and 1 of 6 runs with such brief hijacks | Mended |
 | **Another sound run was `broken`.** A line that was opened late was dated by the launcher's estimate, one round after the plant had opened it. | Seed 3149 | Mended |
-| **An island was given up for good, although its store had lost nothing.** S3 had only throttled some reads. A change made during the check had brought this too. | Seed 3141 | A known issue |
+| **An island was given up for good, although its store had lost nothing.** S3 had only throttled some reads. A change made during the check had brought this too. | Seed 3141 | Mended: only a segment that stays absent counts as lost |
 | A host that got notice while S3 was silent was still there after 30 s. | Seed 3117 | Mended |
 | With `--spread`, time gave up waiting for a helper that was cut off for 22 s, and its event was not simulated. | Seed 3129; earlier forms in 3011 and 3124, and a like one in 3150 | Mended, and else a known issue |
 | Host 0 was killed between the manifest and `summary.json`, after the others had left. Only `gather` gave that file. | Seed 3120 | Open |

@@ -14,7 +14,6 @@ from gridsieve.ledger.store import Damaged, Name
 NAME, SEGMENT = Name("0" * 16, 0), Segment([], b"rows")
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="any two failed reads pass for a loss")
 def test_a_segment_is_not_lost_because_its_store_has_throttled_two_reads():
     throttled = ConnectionError("Please reduce your request rate.")
     store = Mock(fetch=AsyncMock(side_effect=[throttled, encode(NAME, SEGMENT), throttled]))
@@ -36,3 +35,21 @@ def test_a_long_fetch_is_tried_again_before_anything_counts_as_lost(second, lost
     with closing(Loop()) as loop:
         reader = LogReader(loop, store, Ledger(), lambda: 61.0 * tries.await_count, 60.0, str)
         assert reader.fetch([0]).result() == lost
+
+
+@pytest.mark.parametrize(("was_seen", "error"), [(True, FileNotFoundError), (False, Damaged)])
+def test_one_is_lost_only_if_it_stays_absent(was_seen, error):
+    absent = FileNotFoundError("the store does not show it")
+    answers = [absent, encode(NAME, SEGMENT), absent] if was_seen else [absent, absent]
+    clock = Mock(return_value=0.0)
+    with closing(Loop()) as loop:
+        reader = LogReader(
+            loop, Mock(fetch=AsyncMock(side_effect=answers)), Ledger(), clock, 60, str
+        )
+        with pytest.raises(FileNotFoundError):
+            reader.counted_segment(NAME.series, 0)
+        if was_seen:
+            reader.counted_segment(NAME.series, 0)
+        clock.return_value = 61.0
+        with pytest.raises(error):
+            reader.counted_segment(NAME.series, 0)

@@ -11,7 +11,7 @@ from gridsieve.engine.cluster.loop import Job, Loop
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import is_ended, read_segment
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Damaged, Name
+from gridsieve.ledger.store import Damaged, Name, NoMajority
 from gridsieve.records.mirror import Mirror
 
 _READ_AHEAD = 8  # segments
@@ -82,10 +82,13 @@ class LogReader:
             await asyncio.sleep(_RETRY_S)
 
     async def _read_counted(self, name: Name) -> Segment:
+        """A read that merely fails says nothing of whether the segment is there."""
         try:
-            return await read_segment(self.store, name)
-        except OSError as error:
+            segment = await read_segment(self.store, name)
+        except (FileNotFoundError, NoMajority) as error:
             since = self._missed.setdefault(name, self.answered_s())
             if self.answered_s() > since + self.lost_after_s:
                 raise Damaged(f"the run has lost a part of a log: {error}") from None
             raise
+        self._missed.pop(name, None)
+        return segment
