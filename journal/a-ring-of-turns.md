@@ -55,3 +55,10 @@ Without the right to raise its priority, a plant now asks for a short slice. Els
 
 - **A baton:** each controller wakes the next by a futex, so that only two on a core are ever runnable. It would work on older kernels too, whose yield is weaker. Only Linux 7.3 was measured. But in C a chain of futexes gained nothing over timers, and a kill could drop the baton.
 - **`SCHED_FIFO`** gives the same order, but needs root and [starves the syncs](the-peaks.md).
+
+## What is left
+
+[The manual](../docs/performance.md) has the runs with all of this. On 8 quiet cores both were conclusive, with longest gaps of 7 and 8. Most misses lay in the attack's first 50 rounds, which lost a quarter.
+
+**On a slow machine the ring did not bound the gaps.** Five runs on 8 cores missed 22 to 41%, with longest gaps of 18 to 25, although two of them lost under a second to the hypervisor. An even ring would give 3 or 4.
+I did not trace that. Turns of over a slice count as other programs' time, so a core in a deep overload may pass for one that is not full. The switch that never let anybody leave had gaps of 5 and 9.

@@ -54,3 +54,22 @@ One run on 16 cores with its report, by samples of the launcher's stacks.
 | the warm-up's rounds, with the pauses before them | 0.7 | the report | 1.0 |
 | the drill, and joining each heap's pages | 1.7 | | |
 | all | 5.4 | all | 5.4 |
+
+## The commands
+
+Seconds on 32 cores, from one pass each. `a3b90305` ran in turn, and is in brackets. The first table is `python -m bench folders` at `ac8a5d51`: 500 rounds, which take 5 s live. A resume has the last second to run.
+
+| of a live run | 16 controllers | 160 |
+|---|---|---|
+| `run` | 7.1 (6.9) | 8.1 (7.7) |
+| `run --store` | 7.2 | 8.0 |
+| `run --resume` | 3.0 | 3.9 |
+| `replay`; with `--trace` | 1.9; 1.9 | 5.2; 4.6 |
+| `verify` | **0.53** (0.41) | **0.79** (0.71) |
+| `report` | 0.81 (0.77) | **1.42** (1.15) |
+| `gather` | **0.81** (0.65) | **1.39** (1.19) |
+
+Bold ones are over 10% slower. For `verify` and `gather` that is 0.1 to 0.2 s at either size, which suggests imports. It was not traced or mended.
+
+With 1,600 virtual controllers and 1,000 rounds, at `024de4b9` on a busy machine: `check` 5.3 (6.0), `run` 5.8 (7.0), `verify` 1.7 (2.1), `report` 3.1 (4.2), `export` 5.7 (6.2), `compare` 10.1 (10.4), `screen` 16.5 (17.5), `explain` 1.3 (1.5) and `gather` **5.6** (4.4).
+The API's calls, stepping and the searches have no figures: I had given that section too little time.
