@@ -57,7 +57,8 @@ def table(folder: Path, losses: tuple[float, ...]) -> None:
     again, skipped, slowdowns = defaultdict(list), defaultdict(list), defaultdict(list)
     for cell in cells:
         islands = len(cell["islands"])
-        for before, epoch in pairwise(cell["epochs"]):
+        begun = (epoch for epoch in cell["epochs"] if "started_unix" in epoch)
+        for before, epoch in pairwise(begun):
             began = _wall_time(cell, epoch, epoch["first_round"])
             loss = max(loss for loss in losses if loss < began)
             again[loss] += [began - loss] * islands
