@@ -77,3 +77,43 @@ From the first start of a cell until a minute later, the store received half of 
 My wrong guesses were that the watcher forgot a silent host, that the machines had outlived their destruction, and that the store was full of work. A host now fetches 4 segments at a time.
 
 **Does that meet the target?** The third trial asks it, on the same survivors.
+
+## The third trial
+
+It ran all 90,000 rounds on the code of 1d566081, in which links rest and full cores take turns. The resume was on 14 new machines, after the 13 had been destroyed. This is one run.
+
+All seven promises held. All 825 liars were isolated, at a median of 1 round and at most 6, and no honest node. A hundred of them were injected after the resume. The tables have each of the 2,749 isolations that the hosts' feeds had shown before the notice.
+
+| | median | 90% | the last | target |
+|---|---|---|---|---|
+| Seconds from the loss of 7 hosts until their 182 islands ran again | 40 | 49 | 56 | 60 |
+| Seconds from the notice to the exit | 1.9 | 2.4 | **5.7** | 5 |
+| Seconds from the resume's command until the 525 islands ran again | 21 | 30 | 41 | |
+| Rounds skipped, at either | 0 | 0 | 0 | 200 |
+| Wall time over grid time, of the islands that the 13 took over | 1.57 | 2.17 | 6.08 | |
+| The same of all islands, on the 14 | **1.25** | 1.48 | 1.79 | 1 |
+| Seconds from the last round to the verdict | | | **51** | 10 |
+
+Host 0 then took 237 s to collect 12 GB of tables, and 64 s for the report. The host that needed 5.7 s was losing half of its cores' time to the hypervisor, and said that it had not saved all.
+No attack fell on the notice. The `inject` that was to bring one was refused, as the first liars of the smallest islands left no room for another.
+
+### Where the time went
+
+From the first command to the verdict took about 1,510 s. The limit is the grid's 900 s, with 30 s of waiting for silent hosts and the 16 s between the notice and the resume's command.
+On the 14, half of the hosts had run their last round 700 s after that command, 90% after 905 s, and the last after 983 s. So the tail was 78 s.
+
+| % of the cores' time | on the 20 (the 13 that stayed) | on the 13 | on the 14, until the first had ended |
+|---|---|---|---|
+| Controllers, with their commits, plants and monitors | 48 | 70 | 68 |
+| Launchers | 2.9 | 4.9 | 5.6 |
+| Judges | 3.7 | 5.1 | 6.6 |
+| Taken by the hypervisor | 4.9 | 9.4 | 5.7 |
+| Idle with a write out | 0.3 | 0.2 | 0.2 |
+| Idle | 39 | 7.7 | 10 |
+
+The recorder takes a controller that has not yet opened its store for a plant, so the first row is not split. Over the run a controller's round cost 108 µs, and the floor 43.
+
+- **The hosts are busy, and the last ones had less of their machines.** The slowest lost 20% to the hypervisor, and the quickest 1 to 8%. Placing goes by the count of cores, and nothing moves an island from a slow host to one that has ended. That is the next thing to build.
+- **14 hosts do not keep the wall clock's pace** with these cells. 713 controllers on 8 cores leave 112 µs for a round, of which the hypervisor, the tunnels and idle cores took a fifth.
+- **The 51 s to the verdict are not traced.** The last host's judge had to catch up on 25,000 rounds and more of its islands' earlier logs, on cores that were full until the end.
+- **A taker fetches a lost host's whole log** for a part of its islands. That is small at 15 minutes, and grows with the run.
