@@ -80,7 +80,7 @@ My wrong guesses were that the watcher forgot a silent host, that the machines h
 
 ## The third trial
 
-It ran all 90,000 rounds on the code of 1d566081, in which links rest and full cores take turns. The resume was on 14 new machines, after the 13 had been destroyed. This is one run.
+It ran all 90,000 rounds on ac8a5d51 with the mend of 1d566081, in which links rest and full cores take turns. The resume was on 14 new machines, after the 13 had been destroyed. This is one run.
 
 All seven promises held. All 825 liars were isolated, at a median of 1 round and at most 6, and no honest node. A hundred of them were injected after the resume. The tables have each of the 2,749 isolations that the hosts' feeds had shown before the notice.
 
@@ -115,5 +115,5 @@ The recorder takes a controller that has not yet opened its store for a plant, s
 
 - **The hosts are busy, and the last ones had less of their machines.** The slowest lost 20% to the hypervisor, and the quickest 1 to 8%. Placing goes by the count of cores, and nothing moves an island from a slow host to one that has ended. That is the next thing to build.
 - **14 hosts do not keep the wall clock's pace** with these cells. 713 controllers on 8 cores leave 112 µs for a round, of which the hypervisor, the tunnels and idle cores took a fifth.
-- **The 51 s to the verdict are not traced.** The last host's judge had to catch up on 25,000 rounds and more of its islands' earlier logs, on cores that were full until the end.
+- **The 51 s to the verdict are not traced.** My guess is that the last host's judge was still catching up on 25,000 rounds and more of its islands' earlier logs, on cores that were full until the end.
 - **A taker fetches a lost host's whole log** for a part of its islands. That is small at 15 minutes, and grows with the run.
