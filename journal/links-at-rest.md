@@ -117,3 +117,9 @@ A link at rest brings nothing in most rounds, and each of those made the receipt
 - The record of a real network's losses counts datagrams. A black hole of 11 to 16 rounds, on a link at rest, now takes fewer than the 11 that make a silence. No node goes `stale` by it, unless the scenario's own loss adds to it.
 - A user's policy gets every message as before, so it gains nothing, and its cost over the built-in one has risen.
 - A liar that changes every message sends three times as often as its neighbors, and `received` shows that in a data set. With `lull` it does not.
+
+## Rest hid short outages from the judge
+
+A model that tested from outside dropped both links of a node for 13 to 16 rounds with nftables, beside a scenario's loss of 10%. One of 6 runs, with 480 such holes in all, broke `agreement` falsely. A `silence` needed 11 lost datagrams, and a link at rest had sent fewer.
+
+Counting each lost datagram three times would also have made a real loss of 7% an excuse, where it takes 21%. So only an unbroken row counts by its rounds: all that left on a link was lost, for over 10 rounds from the beat before. That is built within a host. Between hosts, `runfolder/blackholes.py` still counts datagrams. I infer the same fault there, and have not seen it.

@@ -74,7 +74,7 @@ With those changes, the islands of five lost hosts ran again after 33 to 54 s. `
 But the last two hosts were fenced only after 66 s, and their islands ran again after 90 to 107 s. So this trial was ended after the notice.
 
 From the first start of a cell until a minute later, the store received half of the usual bytes, with its cores at a quarter. Each survivor had 32 fetches queued for the 16 threads through which it also writes, reads the ledger and watches the others. And a host counts another's silence only while its own writes are confirmed.
-My wrong guesses were that the watcher forgot a silent host, that the machines had outlived their destruction, and that the store was full of work. A host now fetches 4 segments at a time.
+My wrong guesses were that the watcher forgot a silent host, that the machines had outlived their destruction, and that the store was full of work. A host now fetches 4 segments at a time. Meanwhile another change had taken a shared store's calls off those threads, and the third trial had both, so neither's own gain is known.
 
 **Does that meet the target?** The third trial asks it, on the same survivors.
 
@@ -82,7 +82,7 @@ My wrong guesses were that the watcher forgot a silent host, that the machines h
 
 It ran all 90,000 rounds on ac8a5d51 with the mend of 1d566081, in which links rest and full cores take turns. The resume was on 14 new machines, after the 13 had been destroyed. This is one run.
 
-All seven promises held. All 825 liars were isolated, at a median of 1 round and at most 6, and no honest node. A hundred of them were injected after the resume. The tables have each of the 2,749 isolations that the hosts' feeds had shown before the notice.
+All seven promises held. All 825 liars were isolated, at a median of 1 round and at most 6, and no honest node. A hundred of them were injected after the resume. The tables have each of the 2,749 isolations that the hosts' feeds had shown before the notice. `verify` gave the same verdict, in 221 s on 8 cores.
 
 | | median | 90% | the last | target |
 |---|---|---|---|---|

@@ -15,7 +15,7 @@ from log_rigs import ANOTHER, RUN, life, pair
 from gridsieve.errors import InputError, MachineError
 from gridsieve.ledger import entries
 from gridsieve.ledger.folder import FolderStore
-from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.state import Ledger, Span
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Voter
 from gridsieve.records import log
 from gridsieve.records.mirror import Mirror, read_ledger
@@ -127,6 +127,25 @@ def test_cells_that_need_the_same_log_fetch_it_once(tmp_path):
 
     asyncio.run(fetch_for_three())
     assert store.fetch.await_count == 20
+
+
+def test_a_host_fetches_only_a_few_segments_at_once_from_all_logs(tmp_path):
+    writers, ledger, under_way, seen = [f"{one:016x}" for one in range(6)], Ledger(), set(), []
+    ledger.apply(ENTRIES[0])
+    for writer in writers:
+        ledger.apply(entries.Join(writer, Voter(writer, "", ""), 4))
+        reached = entries.Progress(0, 0, 0, 0, 0, 0, 0)
+        ledger.islands[0].spans.append(Span(writer, 8, reached))
+
+    async def fetch(name):
+        under_way.add(name)
+        seen.append(len(under_way))
+        await asyncio.sleep(0.01)
+        under_way.remove(name)
+        return entries.encode(name, entries.Segment([], b""))
+
+    asyncio.run(Mirror(tmp_path, Mock(fetch=fetch)).fetch_spans(ledger, [0]))
+    assert (len(seen), max(seen)) == (48, 4)
 
 
 def test_a_folder_takes_no_ledger_of_another_run(tmp_path):

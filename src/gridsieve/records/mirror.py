@@ -70,6 +70,7 @@ class Mirror(Store):
 
     def __init__(self, folder: Path, inner: Store | None) -> None:
         self._folder, self._inner = folder, inner
+        self.fetched = 0  # segments
         self._lock = Lock()
         self._copying: asyncio.Task[None] | None = None  # the newest entry
         self._entries: list[bytes] | None = None
@@ -149,6 +150,7 @@ class Mirror(Store):
                             continue
                         try:
                             await self._do(self._add, name, value)
+                            self.fetched += 1
                         except Damaged as error:
                             errors.append(error)
                     if all(isinstance(value, BaseException) for value in values):

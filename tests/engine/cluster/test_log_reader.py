@@ -1,5 +1,6 @@
 """A takeover gives an island up if a segment is ``Damaged``, so only a lost one may be."""
 
+from collections import Counter
 from contextlib import closing
 from unittest.mock import AsyncMock, Mock
 
@@ -53,3 +54,32 @@ def test_one_is_lost_only_if_it_stays_absent(was_seen, error):
         clock.return_value = 61.0
         with pytest.raises(error):
             reader.counted_segment(NAME.series, 0)
+
+
+def test_a_fetch_goes_on_for_as_long_as_it_gets_further():
+    store = Mock(fetched=0)
+
+    async def fetch_spans(*_):
+        store.fetched += 1
+        if store.fetched < 4:
+            raise ConnectionError("Please reduce your request rate.")
+
+    store.fetch_spans = fetch_spans
+    with closing(Loop()) as loop:
+        reader = LogReader(loop, store, Ledger(), lambda: 61.0 * store.fetched, 60.0, str)
+        assert reader.fetch([0]).result() is None
+
+
+def test_a_failed_read_is_made_again_by_itself():
+    reads = Counter()
+
+    async def fetch(name):
+        reads[name.number] += 1
+        if name.number % 4 == 3 and reads[name.number] == 1:
+            raise ConnectionError("Please reduce your request rate.")
+        return encode(name, Segment([], bytes([name.number])))
+
+    with closing(Loop()) as loop:
+        reader = LogReader(loop, Mock(fetch=fetch), Ledger(), float, 60.0, str)
+        assert b"".join(reader.payloads(NAME.series, range(20))) == bytes(range(20))
+    assert reads.total() == 25

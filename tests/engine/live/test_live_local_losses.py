@@ -14,6 +14,7 @@ from gridsieve.records.opcodes import OLD_SAMPLE
 from gridsieve.system.spans import Spans
 
 FAULT = range(100, 200)
+RESTING = [round for round in range(400) if round % 3]
 SOME = random.Random(1).sample(FAULT, 30)
 
 
@@ -52,6 +53,10 @@ def silences(lost=(), late=0, unsent=(), sender_skips=(), receiver_skips=(), ful
         ({"lost": range(100, 113), "unsent": [105]}, [(100, 113)]),
         ({"lost": SOME}, [(min(SOME), max(SOME) + 1)]),
         ({"lost": FAULT[::5]}, []),
+        ({"lost": range(100, 112), "unsent": RESTING}, [(100, 112)]),
+        ({"lost": range(100, 115), "unsent": [*RESTING, 108]}, [(100, 115)]),
+        ({"lost": range(100, 110), "unsent": RESTING}, []),
+        ({"lost": [102, 105, 111, 114], "unsent": RESTING}, []),
         ({"late": 6}, [(100, 200)]),
         ({"late": 5}, []),
     ],
@@ -64,6 +69,7 @@ def test_loss_and_delay_have_the_bounds_that_they_have_between_hosts(world, span
     "world",
     [
         {"unsent": FAULT},
+        {"unsent": FAULT, "lost": [99, 200]},
         {"full": FAULT},
         {"sender_skips": FAULT},
         {"receiver_skips": FAULT, "lost": FAULT},

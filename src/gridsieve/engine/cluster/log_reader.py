@@ -5,7 +5,9 @@ import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
+from operator import call
 
 from gridsieve.engine.cluster.loop import Job, Loop
 from gridsieve.ledger.entries import Segment
@@ -16,6 +18,8 @@ from gridsieve.records.mirror import Mirror
 
 _READ_AHEAD = 8  # segments
 _RETRY_S = 0.25
+
+Insist = Callable[[Callable[[], Segment]], Segment]
 
 
 @dataclass
@@ -36,15 +40,22 @@ class LogReader:
         """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
         return self.loop.run(self._read_counted(Name(writer, number)))
 
-    def payloads(self, writer: str, numbers: range) -> Iterator[bytes]:
-        """Without the empty ones, with which a writer only shows that it lives."""
+    def payloads(self, writer: str, numbers: range, insist: Insist = call) -> Iterator[bytes]:
+        """Without the empty ones, with which a writer only shows that it lives.
+
+        A read that fails is given to ``insist``, so that no other has to be made again.
+        """
         names = (Name(writer, number) for number in numbers)
         reads = (self.loop.start(self._read_counted(name)) for name in names)
         ahead = deque(islice(reads, _READ_AHEAD))
         try:
-            while ahead:
-                if payload := ahead.popleft().result().payload:
-                    yield payload
+            for number in numbers:
+                try:
+                    segment = ahead.popleft().result()
+                except OSError:
+                    segment = insist(partial(self.counted_segment, writer, number))
+                if segment.payload:
+                    yield segment.payload
                 ahead.extend(islice(reads, 1))
         finally:
             for job in ahead:
@@ -68,7 +79,8 @@ class LogReader:
             job.close()
 
     async def _fetch(self, islands: Collection[int] | None) -> str | None:
-        since = math.inf  # the first failure, as long logs alone can take that long
+        """It gives up only once nothing has come for long, however long the logs are."""
+        since, fetched = math.inf, None
         while True:
             try:
                 await self.store.fetch_spans(self.ledger, islands)
@@ -76,7 +88,8 @@ class LogReader:
             except Damaged as error:
                 return str(error)
             except OSError as error:
-                since = min(since, self.answered_s())
+                if fetched != (fetched := self.store.fetched):
+                    since = self.answered_s()
                 if self.answered_s() > since + self.lost_after_s:
                     return self.explain(error)
             await asyncio.sleep(_RETRY_S)

@@ -228,6 +228,8 @@ class Cell(PartThread):
     def _finish(self, end: End) -> None:
         """An island cannot end before it has passed over every order, even the last-minute ones."""
         last = self._send(self._recorder.close(self._rounds, end), "running")
+        if self._fetching is not None and self._fetching.is_done() and self._fetching.result():
+            self._fetching = None  # the store may have mended since
         fetching = self._fetch_past()
         self._until(lambda: self._seat.confirmed > last and fetching.is_done())
         fetching.result()
@@ -276,7 +278,7 @@ class Cell(PartThread):
             raise Dismissed
 
     def _payloads(self, writer: str, numbers: range) -> Iterable[bytes]:
-        return self._insist(lambda: list(self._seat.logs.payloads(writer, numbers)))
+        return self._seat.logs.payloads(writer, numbers, self._insist)
 
     def _read_inbox(self) -> bool:
         """True if there is a break to report."""
