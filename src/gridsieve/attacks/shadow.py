@@ -29,6 +29,7 @@ class Shadow:
             [record.signed for record in real.isolation.records.values()],
         )
         self.controller.sensors.recall(real.sensors.memory())
+        self.controller.links.restless = real.links.restless
         self._attack = attack
         self._spare = Frame()
         self._datagrams: list[bytes] = []
