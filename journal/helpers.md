@@ -66,3 +66,19 @@ Ports are taken in a row, for firewalls, so an island's next epoch mostly binds 
 | Never bind a port twice. | A host that restarts has forgotten them, and the firewall's range would have no bound. |
 | Filter by the sender's address. | NAT changes it. |
 | **Salt each link's key with the cell's name.** | Chosen. Signatures stay as they are, so evidence outlasts an epoch. The tape has the salt. |
+
+## A helper that goes away, at 0.5.0
+
+A host waits for another for as long as that answers a tenth of its heartbeats, with 3 s to spare. After that the plant runs on without it:
+
+| the helper | what happens | recorded as |
+|---|---|---|
+| was frozen | It skips the rounds that the others have run. | `skipped` |
+| was cut off | Both sides go on. Once they hear each other, the one that is ahead waits. | `silence`, both ways |
+| failed | Its controllers are down until it is back or `--wait` is over. A new crew then takes the island over from the logged stores. | `restart` |
+
+Time stops short of an event that needs a host which is away, until that is back or a new crew has the island. Under `--slowdown` it cannot, so an event that found all its nodes down runs late.
+
+An owner that was frozen skips nothing, and counts as cut off. A spread island always goes on from its log, never from a disk. If a helper leaves, or is back within 3 s, no controller misses a round. Time also waits for one that is heard, but whose records are over a second late. It is left out after twice `--wait`.
+
+On a host with over 60 controllers a core, time that waits runs them at a lower priority, so that they cannot hold up a takeover, an order or its leaving.

@@ -112,3 +112,117 @@ In an island of over 66 nodes, a reading can be far behind its node. So there ea
 
 If there are none, a voltage may go as far as nominal, unless a healthy majority could contradict that. A missing node counts toward such a majority while it could be that many links away, if other readings come nearly as late.
 On robust links that happens only while nodes are missing, and a node goes no further than to meet the others. A missing node may be only far away, along a path of healthy nodes. So as many nodes as that path would have, 15 at most, can contradict a voltage too.
+
+## The clauses of 0.5.0
+
+Where these differ from the sections above, these hold.
+
+### The sample and the board
+
+A *sample* is what a node's sensors read in one round. A converter at a limit takes as its share `s` what its droop line
+asks for, `(u − v) / d`, so PV under cloud needs no special mode that a liar could claim. Near its limit it leaves out what the voltmeter's noise could add, so that noise does not free it, as far as its rating has room. A [meter](../docs/scenario.md#meters) runs as a
+converter that is always tripped. Where the data sheet states much noise or coarse steps, a node signs a running mean of its share, and bases its estimates on such means. A voltmeter's step counts as a span, so a flip at its edge moves little.
+
+- The **offset** is the converters' mean voltage, less this node's own in the same rounds. A missing voltage is
+  rebuilt by Ohm's law from the far ends of its lines, and a disputed one is drawn toward the median.
+  If a bus would be within a `MARGIN` of `[limits]`, the offset leans by up to half a margin. The mean then yields that much, before the filter parts the shares.
+  It leans by up to 0.009 to suit converters whose readings say that their disks forbid them to move. The two leans do not add up.
+  A change of the offset that takes the mean's error well beyond `SAG_VOLTAGE` counts by 0.0005 a round, so that a lie cannot start one node's urge all at once.
+
+A node that runs and has samples signs a reading every 80 rounds or sooner, or up to 3 rounds later if it is short of time.
+After a restart it may have to wait for its next turn, which is at most 27 rounds away in a small island and 49 in one of 64.
+
+### The estimates
+
+Here `w` is `INPUT_WEIGHT`. For the voltage it is at least `1 + n` times the greater of 0.1 and `2 d`, so that many links or a steep droop do not make the loop ring.
+Its aim and its input are both `v` plus the offset, and beyond `SAG_VOLTAGE` they lead by as much as the estimate trails. For the share, the input is the aim, but a sudden
+gap to it counts for at most twice `REACH_SHARE`. What both the aim and the node's own share show beyond the filter's limit is in the estimate at once. The clipping lets a neighbor hasten a node toward the board's figure, but never lead it away.
+
+### The gains
+
+    Δu = m (a g e_s + lift (b h e_v + c (e_v beyond SAG_VOLTAGE))) − k (u − r)        e_s = x_share − s,  e_v = 1 − x_voltage
+
+The gains `a`, `b` and `c` are `PULL_PER_ROUND`, `LIFT_PER_ROUND` and `URGE_PER_ROUND`, and [gains.py](../src/gridsieve/control/law/gains.py) derives the rest from the island:
+
+| gain | is |
+|---|---|
+| `h` | `d`, up to 0.1 |
+| `g` | `h`, or more behind long lines |
+| `m`, `k` | 1 and 0 up to a lag of about 1.5 rounds. Beyond, they make the converter's reference `r` move as it would at that lag. `m` is at most 10, and 1 on a [rig](../docs/firmware.md), which may be quicker than stated. |
+
+A converter at a limit moves as a free one's reference does, so a move that all make together changes no share.
+[gain_schedule.py](../src/gridsieve/control/law/gain_schedule.py) decides how much of each error a node acts on:
+
+- `e_s` counts only as far as the board and the neighbors' newest shares bear it out. Otherwise all converters would follow an old aim together, which only moves the voltage. In an island of over 66 nodes, an eighth of it counts besides.
+  It counts for at most 0.1, and for a converter with much of the island's rating for as little as half of that, so that the others' filters keep up.
+- What may be the ammeter's noise counts for less, as long as no error has lasted, and an `e_v` under half a margin then does too.
+  Where the droop line has less noise than the ammeter, `s` comes from both: the ammeter slowly gives the droop line's offset.
+- While the board shows a bus near a limit, the lift is up to three times as strong, and at the limit up to a `MARGIN` of `e_v` counts twice.
+  Beyond `SAG_VOLTAGE` that lasts until the node's own bus gives it a stronger urge.
+- A node that steers only once in each round trip to its converter lifts by as many rounds as it has waited.
+- `e_s` counts for a twentieth more for each sample that the node has just missed, up to ten.
+
+Beyond that, `lift` is 1 while over half of the section is on the board. It fades to 0 otherwise, since a minority's board may be all lies, and also while the node doubts its own sensors.
+A minority's free converters ignore an `e_s` within the noise. It still answers a mean within two `MARGIN`s of `[limits]` or beyond, as far as each node's own bus shows it.
+
+At rest all nodes hold one board, so their estimates are equal. The median node has `e_s = 0`, so `Δu = 0` there gives `e_v = 0`, and then all shares are equal.
+`gridsieve check` computes whether this point is stable on your island.
+
+The others' filters must keep up with a move, whatever liars ask for. So a *ramp limit* lets a node shed load by at most what moves another converter's share by 0.015 a round, and take it on too slowly to cause a jump.
+The limit begins 150 rounds after the node joins, and only its own sensors can lift it.
+They do so for 30 rounds when the grid pushes it along its droop line, by what would move the stiffest converter's share by 0.1 within about 10 rounds.
+
+### The filter
+
+A safety filter clips the move before `m` and `k` act. It uses the node's own sensors, so no message can switch it off for the node's own bus, or for its converter unless all others are as loaded. Each clip overrules those before it:
+
+1. The far ends of its lines, and then its own bus, stay half a `MARGIN` inside `[limits]`. A line sensor may be broken, so with a majority on the board
+   a far end counts only while the mean is two margins inside the limits and the aim 0.1 under the limit, or if it restores the mean.
+2. Its share stays two margins under the limit. If its bus sags and the estimate says that all are as loaded, it may give more, since raising the voltage lowers every current.
+   That exceeds the limit only while its bus is outside `[limits]`, or once the board shows every converter full at a mean that low and its own bus has been as low, with at most the droop's part of them missing, and for as long as their current falls as the voltage rises.
+3. It sheds no more load once its bus is three margins outside the limits, as that would only bring the bus down.
+4. The setpoint stays within twice the voltage limits, plus the droop.
+
+### Replays
+
+Honest neighbors of a replaying malware quote old words too, and the controller underneath must not accuse them. So a node acts on such a quote only if
+its sender also contradicts itself, as by a lease of another age, or another message quotes that round truly. A node that has restarted does not know its older words.
+For 1,024 rounds it takes any false quote for those, if the message's new gate is not the one that its figures give.
+
+A message *goes on* from the sender's last one, or from that of its last [beat](../docs/controller.md#links-at-rest). A repeated message needs a second sign too, one that false readings cannot give:
+
+| the sender's sample | the second sign |
+|---|---|
+| is sound, from a voltmeter with noise and no steps | The message does not go on from the sender's last. |
+| is any other, and so may come twice | The message is the last one again, and does not go on from it. Or it quotes nobody, and does not fit its new gate. |
+
+### Doubts
+
+Doubts travel in signed readings. A node signs one for as long as its cause stands, and until that is 60 rounds old. It signs a doubt of its own sensors until they have been sound
+for 27 rounds, and stays `faulty` for 130. Far ends can outvote it only if they are known to have been at odds with it at one time: each must have said so again since the last one began. A far end's other lines measure the same bus, so the nodes beyond it help to outvote a node, once that far end has repeated itself too. All of these sign a fresh reading for that.
+
+At a small droop, an ammeter's noise hides within the data sheet. It shows over some 20 samples, because the miss of the droop line follows a false move of the current and not a true one.
+A drift that hides within the data sheet shows as a change from the usual miss. A node stores that with its setpoint, so the drift adds up across a pause or a restart.
+Only about two thirds of a drift that would be marked are carried over, because the change may also be a repair.
+
+### Leaps and ripple
+
+The current there includes the capacitor's, and the setpoint has passed the stated `lag_ms`. A sound converter therefore misses its line only while something changes, and a broken sensor's miss stays.
+
+A ripple that only the ammeter shows is told from noise by being a steady sine. A load's brief, random spikes are not.
+[No rule can do better](../tests/control/test_two_transient_worlds.py) in these three cases: sound and broken sensors then give the same samples.
+
+A true leap of the current shows in the voltage or in the lines, and a true leap of the voltage comes with a current. A node does not steer by a leap that only one sensor shows, and doubts itself if such leaps keep coming.
+Nor does it steer by a sample that is off its droop line as the converter leaves a limit.
+Ohm's law gets more room while a line's current moves, and is judged one round later. A converter at a limit is not held against its droop line. Nor is one whose grid has rung up, so that its voltage keeps leaping by 0.05 along with its currents.
+
+### Records and joining
+
+A node signs its proof as an *isolation record*, and syncs it to disk. It leaves the accuser only with its evidence, and the accuser's neighbors store copies.
+From them it spreads over the island. The evidence follows on the links' [beats](../docs/controller.md#links-at-rest). A node checks at most six such relayed records in a round, and its neighbors take turns, so slander cannot make a round long.
+A node that starts is `joining` until its neighbors have handed back the records that it lacks. It waits 30 rounds for a silent neighbor, and at most 56 from the first that it hears.
+If a pause outlasts its doubt of its own sensors, it is `joining` until it has had 40 sound samples, or an unsound one.
+After a mere pause it has lost no record, and does not wait.
+
+A message is *timely* if it is read at most 10 rounds after it was sent. A neighbor is *silent* once its last timely message is over 17 rounds old.
+A stall of its own host can hide the next one, so a node then waits a little longer, within the 20 rounds of [`hold`](../docs/promises.md#hold).

@@ -125,3 +125,17 @@ A model that tested from outside dropped both links of a node for 13 to 16 round
 Counting each lost datagram three times would also have made a real loss of 7% an excuse, where it takes 21%. So only an unbroken row counts by its rounds: all that left on a link was lost, for over 10 rounds from the beat before. That is built within a host, and 16 such runs then held.
 
 Between hosts, CI then showed the same kind of fault: a real loss of 30% at one port left no `silence`, as too few were sent for 21 to be lost in 100 rounds. Counting in the last 100 datagrams would have kept the rate, but takes up to three times as long to tell. So a link between hosts never rests, and `--spread` saves nothing on those. Scattered loss within a host is still undercounted.
+
+## The rule in full, at 0.5.0
+
+A node with nothing new for a neighbor sends to it only in every third round, on its *beat*. The neighbor goes on averaging the last message.
+That takes a *lease* from each end, which names the newest message that it holds of the other. So the node sends in every round:
+
+- after news, until the lease shows that it has arrived. News is a move of its estimates or share, a change of its mode, any record, and any reading that is more than a heartbeat;
+- while the neighbor has news, or the node does not use that neighbor;
+- once the lease's message is 9 rounds old, as after two losses in a row or on a slow link.
+
+A node gives no lease while it joins, has only one usable neighbor, or weighs far ends' samples, as a meter does. No link rests if voltmeters read in steps of 0.005 or more, nor does one between two hosts.
+**Any other policy, and a node with a program, gets a message from each neighbor in every round.**
+
+A heartbeat waits for the beat only while it can still cross the island in time. A node that is [short of time](../docs/live.md) sends on a leased link only once in up to 4 rounds, but for its own proofs and what may have been lost.

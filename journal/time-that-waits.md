@@ -83,3 +83,32 @@ At 32 a core both builds were real time here, unlike in the runs above. Nothing 
 - So [the trial of each gap](witnessed-gaps.md) stays for strict time. Where time waits, steal and core use are not even logged.
 - While time is behind, the median isolation often takes 2 rounds, where a slowed run's takes 1. Time does not wait for a sync's thread that lacks a core.
 - Nothing here was run on more than four cores. On many, stalls of separate cores may add up.
+
+## The details, at 0.5.0
+
+One plant process serves islands of about 64 controllers in all. Without `--spread`, a machine's plant processes may be up to 0.4 s of the grid's time apart, so a short stall of one core delays only the islands on it.
+With 8 controllers a core or more, neighbors and their plant keep to one core. While time is behind, the run moves controllers from the fullest cores to those with idle time.
+
+Time does not wait for a controller that has crashed, is paused, or was stopped or killed from outside.
+Nor does it wait for a controller's disk, though it does wait while the thread that syncs an isolation lacks a core. An isolation counts in the round in which its sync ended, however long that round lasted.
+Time always waits for the simulator's own processes, for the fork of a controller that is to restart, and for a log that is 2 s behind. If a plant's process is stopped, the run soon stands still, and fails after `--wait`.
+
+Own time includes your policy or [program](../docs/firmware.md), which has not finished while one of its threads or child processes still wants a core.
+That includes a process whose parent has exited. Their sleep does not count. Work that your code leaves to another program, and does not wait for, looks like any other load on the machine. A verdict of real time says that it cannot see such work.
+
+The progress line, the live page and the verdict say how far time is behind the wall clock, and what held it back. If controllers' own time caused half of the lag, they name the slowest controller. Otherwise they name the machine.
+
+In strict time:
+
+In strict time, a controller that has waited over a fifth of a round for its core does less. It still screens every message, steers, isolates and hands over its own proofs in every round.
+But it does the rest in only one round of two, three or four: signing and checking readings, and checking, storing and passing on other nodes' records, and sending to a neighbor that [can do without](../docs/controller.md#links-at-rest). Beside a slow link it puts off less, and near a limit it signs at once.
+News then crosses the island as it would on slower links, and fewer rounds are missed. The verdict makes no allowance for it, so a wide island can agree too late on a host that is short of cores.
+
+For the first 10 rounds of such a peak, late controllers also take turns on their core, so that a sync need not wait long. That works best on a recent kernel, and was measured on Linux 7.3.
+With root or `CAP_SYS_NICE`, plants and the threads that sync isolations always get a core first. [Performance](../docs/performance.md) has figures with and without.
+
+A new node's first commit is made before round 0 where its setpoint is known by then, so that a fleet's start fits its cores.
+
+With a rig, the warm-up chooses a slowdown of 1 if the rig answers in time, steady rounds need at most 60% of the cores, and start-up fits too. A user's policy is first timed in a short virtual run.
+
+The judge runs 320 to 740 rounds behind. The judge is the process `gridsieve-judge`. Where time waits, it gets the share of a core that any process gets. In strict time it uses only cores that would be idle. If that leaves it behind, it catches up after the last round. If it is killed, a new one takes over. Its CPU time during the run counts in the cost of a round.
