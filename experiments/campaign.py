@@ -7,8 +7,8 @@
 
 With --controller, that interpreter's gridsieve runs the scenarios. This one draws and judges them.
 `pair` does that for the controllers of two commits, in both draws, and builds each in the folder.
-A file is added to, and the seeds that it has are passed over. So give --hardware, --channels and
---splits files of their own.
+A file is added to, and the seeds that it has are passed over. So give each option but --wide
+a file of its own.
 """
 
 import argparse
@@ -26,10 +26,17 @@ import tomli_w
 import gridsieve
 from gridsieve.system.workers import each
 from gridsieve.tools.fuzz.cases import generate, generate_wide
-from gridsieve.tools.fuzz.hardware import add_hardware
+from gridsieve.tools.fuzz.hardware import add_hardware, add_protection, add_reserves
 from gridsieve.tools.fuzz.splits import add_splits
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, trial_of
 
+# In the order in which `gridsieve fuzz` adds them.
+ADDITIONS = {
+    "splits": add_splits,
+    "hardware": add_hardware,
+    "reserves": add_reserves,
+    "protection": add_protection,
+}
 DEFAULTS = """
 import msgspec, gridsieve.scenario.model
 print(msgspec.json.encode(gridsieve.scenario.model.Settings()).decode())
@@ -103,10 +110,9 @@ def attempt_with(python, scenario):
 
 def row_of(setting, seed):
     scenario = (generate_wide if setting.wide else generate)(seed, setting.policy, setting.channels)
-    if setting.splits:
-        scenario = add_splits(scenario)
-    if setting.hardware:
-        scenario = add_hardware(scenario)
+    for option, add in ADDITIONS.items():
+        if getattr(setting, option):
+            scenario = add(scenario)
     trial = attempt_with(setting.controller, scenario) if setting.controller else attempt(scenario)
     return {
         "seed": seed,
@@ -155,6 +161,7 @@ def tally(rows):
         counts["failed, with no hijack or disk event"] += failed and not (
             {"hijack", "disk"} & set(row["events"])
         )
+        counts["only unsafe with a cause"] += bool(row["caused"]) and not failed
         counts["false alarms"] += row["false_alarms"]
         counts["link-rounds"] += row["link_rounds"]
         counts.update(list(row["failures"]))
@@ -194,9 +201,8 @@ if __name__ == "__main__":
         command.add_argument("--only", nargs="+", type=int, help="these seeds instead")
         command.add_argument("--policy", default="screened")
         command.add_argument("--workers", type=int)
-        command.add_argument("--hardware", action="store_true")
-        command.add_argument("--channels", action="store_true")
-        command.add_argument("--splits", action="store_true")
+        for option in ("channels", *ADDITIONS):
+            command.add_argument(f"--{option}", action="store_true")
     setting = parser.parse_args()
     if setting.command == "pair":
         pair(setting)

@@ -20,7 +20,7 @@ from msgspec import structs
 
 from gridsieve.scenario.model import Scenario
 from gridsieve.system.workers import each
-from gridsieve.tools.fuzz import cases, grids
+from gridsieve.tools.fuzz import cases, grids, sheets
 from gridsieve.tools.fuzz.trial import attempt
 
 LIARS = {
@@ -37,7 +37,7 @@ def scenario(kind, seed):
     random = Random(f"{attack or kind}/{seed}")
     while True:
         settings = grids.settings(seed, "screened", random)
-        island = grids.island(settings, random)
+        island = grids.island(settings, random, sheets.Usual())
         if len(island.nodes) <= 16:
             break
     if kind == "spikes":
@@ -62,7 +62,7 @@ def scenario(kind, seed):
         for turn in range(random.randint(3, 7)):
             propose = lie if attack and turn % 3 == 1 else random.choice(mishaps)
             for _ in range(cases.PROPOSALS):
-                if (event := propose(start)) and script._fits(event):
+                if (event := propose(start)) and script._fits([event]):
                     script.events.append(event)
                     break
     events = sorted(script.events, key=lambda event: event.at)
