@@ -37,3 +37,12 @@ The common share is the median of the healthy converters that are at no limit. A
 ## Dynamics
 
 With every converter at its ceiling a collapse can last, where the default plant takes the higher operating point.
+
+## When a reserve comes in
+
+Reserves narrow their converters' limits in each round, by their section's loads, limits and charges, which no message can move. Batteries recharge with half of what is spare, at up to half of their rating.
+
+A limit also gives way at once if its bus, or one a line away, comes within 0.0025 of the lower of `limits.voltage`, if most of the free converters pass 97% of `limits.share`, or if the others cannot ramp up to the load.
+It comes back gradually, and only as far as that cause allows. So an attack that truly strains the grid does draw on a reserve.
+
+A ramp limits only the rise, and like `max_kw` it is a current at nominal voltage. Loads of constant power collapse if every source is held back by its ramp.

@@ -16,3 +16,11 @@ The versions still differ in four calls: `setupExperiment`, the spelling of the 
 **Left out.** Clocks, event mode and early return. A round is one communication step, and the controllers act only between rounds. A structural parameter cannot be set either, since it would change the arrays whose names have been checked.
 
 **What was tried.** Only units that PythonFMU3 builds, in `tests/plant/test_plant_fmi3.py`. No export of a modelling tool was at hand, and the time of a step was not compared with FMI 2's.
+
+## Start values, bounds and messages
+
+Each island's unit runs in a process of its own. The first round's inputs are set while it initializes, so it can start at rest. Each round is one `doStep`, and it is terminated after the last. If it asks to end sooner, the run has status 3.
+Its logging is on: warnings and errors are printed, and a call that fails shows its last messages. It gives snapshots if it can serialize its state in 1 MiB.
+
+A start value must be for a variable that FMI lets you set and the scenario does not, must not be structural or binary, and must fit its type, `min` and `max`.
+A run that takes an input past its `min` or `max` ends with status 3. An infinite limit is given as that bound.

@@ -30,3 +30,13 @@ Each round then reads before it writes, which is why controllers steer in every 
 
 `python tests/firmware/rig_campaign.py 7000 100` makes 100 runs through a gateway that falls silent, delays requests by up to 9 s and loses units, with signals at random moments.
 Fifteen seconds after each, the rig was as it had been found, or else the status was 3 and each setpoint that was off had been printed.
+
+## Requests, and putting the setpoints back
+
+Neighboring registers share a request. If the rig refuses that with Modbus exception 1, 2 or 3, gridsieve asks for fewer at a time. It writes with function 16, or with function 6 if the rig has only that.
+A setpoint of two words needs function 16, so that a converter never gets half of a value. A request that is answered with "busy" is repeated for `timeout_s`.
+
+To time its writes, the run gives each setpoint the value that it has.
+
+However the run ends, a separate process puts back the setpoints that it found, and reads them back. It tries for 10 seconds, and each converter at least once.
+It prints those that it could not put back, and then the status is not 0. After a write that had no answer, it holds the setpoints there for 10 more seconds, as a gateway may yet deliver that write.

@@ -22,3 +22,9 @@ The second plant must give the recorded voltages and shares in each round, or th
 
 A sweep keeps no rows, as it may have a million runs. `export` makes each run again from its `replay` command, and refuses one whose figures differ.
 That could run a stranger's plug-in, which `export` has promised never to do, so plug-ins need `--run-code`.
+
+## Rows that need a choice
+
+At a limit, `sent_*` has the node's asked share, and while it doubts its sensors the last readings that it believed. Faults from `verify --outside` are labelled with their slack. An attack that only drives its converter is not `lying`, except for a plug-in's in a folder of 0.2.0.
+
+In `carried`, the first of several lies in one round counts. On a link without delay, `received` is about the datagram of the round before. In `readings`, the setpoint is the one that the converter followed, and the ripples come from `peaks`. A sweep's export is refused if a run comes out differently.
