@@ -16,3 +16,11 @@
 On Tarnvale's own export, with 1.9 million samples, it named the same six nodes as the run, and no other. That took 20 s and 2.3 GB.
 Of 94 variants of two small logs, as people and spreadsheets save them, none was misread. They showed two things to mend: a cell such as `307.83 V` was refused,
 and a log without setpoints was called free of contradictions with no word that its converters' currents had not been checked.
+
+## The limits in full, at 0.5.0
+
+- Readings are compared only if their times are equal, and must be of the same instant. No value is held through a gap. Rows that share a time and give a signal twice are separate instants, in their order.
+- Each node's usual step counts as one round, and in a slow log a converter that lags may be behind its setpoint by as much as that moves between rows. With `dynamics`, for a node that is polled more slowly than the others, and in a slow log while other nodes' voltages move, a lone false sample is not found, as it may be of a transient. Each column's last digit is added to its sensor's resolution.
+- With `dynamics`, the lines' currents show that a leap of the voltage is true. Where one is not logged, the current of the converter at its far end stands in.
+- A value that a logger repeats looks stuck, unless the data sheet's noise is under half the resolution. A rounded value must be repeated far more often than that noise and the rest of its column allow, and a rounded 0 is never stuck.
+- A meter is checked only by single samples of Ohm's law, so a controller finds a smaller bias in it. Parallel lines are not checked.

@@ -14,3 +14,9 @@ Listening had to become exact. After any broken connection host 0 had asked for 
 A host had also kept all of its news for ever. It now keeps 20,000 pieces, and host 0 says how many it has missed.
 
 `fault` lines are observations, and not the verdict's measured faults. Those are derived by each island's judge, some 256 rounds later, and can change when a late log comes. An operator wants to hear at once that a process was killed.
+
+## Stalled readers, and a host 0 that restarts
+
+A stalled reader's lines wait in memory. After the verdict, the command gives up on a reader that takes nothing for 5 s, and says how many lines it missed. Lines come a second later for each 100 hosts.
+
+A host 0 that restarts tells the other hosts' news again from their starts, so it has what happened while it was away. Of a host that is gone too, and of its own earlier start, it tells only the last 10 s. A resume on one machine tells only what follows it, and any broken promise.

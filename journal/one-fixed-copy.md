@@ -89,3 +89,12 @@ SIGKILL left a program's log in the mirror, and the copy in the temporary folder
 ## What remains
 
 Native code and programs can open a file that nothing names. Without a sandbox, such a run looks just like one that never opened it. The user must list it.
+
+## Output, and loads of a plug-in's file, at 0.5.0
+
+A program runs from the copy, and so do the modules beside its script. Its arguments name the copies. What it adds to those, or to a new file beside itself, reaches the real place within a moment. A file that it rewrites does so when the run ends or is killed.
+
+The live plants of one process share a load. Live controllers are forks of one load on their host, each with its own memory. But each loads the file for itself if its top level leaves a thread, a socket, or a file that is open for both reading and writing.
+If it keeps an exclusive lock or a port and no thread, they share one load all the same. With a thread, one more load holds the lock and the port for them all: their own calls get the lock at once, and another port.
+
+A log that the top level opens in mode `"w"` is emptied once, and all loads add to it.

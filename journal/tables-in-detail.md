@@ -81,3 +81,13 @@ A name may begin with `#`, but then needs double quotes where it is first given,
 The exception is `#` before a number: a row such as `#1,quay,5` is data, unless other rows begin with a digit.
 
 If your buses are numbered, their header looks like a row of values. Begin a title above it with `#`, or give `columns`. With `step_s`, a row that repeats such a header of several columns is refused.
+
+## The forms of a profile's times
+
+| times | examples | how they are read |
+|---|---|---|
+| numbers | `0`, `900`, `1772409600` | In `time_unit`, or else the heading's unit, or else seconds. Unix times in seconds or nanoseconds need no key. |
+| clock times | `08:15`, `25:00:00` | Past midnight they count on, or need a date beside them. |
+| dates | `2026-03-14 08:15`, `14.03.2026 8:15`, `Mar 14 2026 8:15 AM` | They need a `time_format` only if several fit the whole column, as for `01/02/2026`. The refusal lists those that fit. |
+
+Rows must be in the order of time, or with a year, may have the newest first. Dates without a `timezone` have no daylight saving.

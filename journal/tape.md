@@ -130,3 +130,9 @@ A fifth showed in 1 of 100 later runs. A crash had put back an old disk in round
 One of about 135 random runs differed without any takeover. In a burst of crashes, a start found its store damaged already. Probably the start before it was killed between damaging the store and taping that.
 
 What is also left is a helper of `--spread` that fails: its neighbors heard rounds that no tape has. Only their datagrams' bytes could mend that.
+
+## Tapes that lack something
+
+A replay follows each takeover and resume. A host that goes on from its own disk after a kill has lost the end of its tape, and the replay takes what was stored in those rounds from the log. With `--spread`, rows can differ after a helper has failed, as other hosts had heard its last rounds.
+
+If the run never ended, `gather` takes the seed from a host's folder, or derives it from the secret. With neither, the replay has `other keys`, and its rows can differ under `garbage` and after any isolation.
