@@ -37,3 +37,28 @@ The tutorial's verdicts were as printed. The three disturbed runs kept all seven
 | The progress line follows the slowest cell. | Host 0's does, and was silent for the 30 s. Host 2's counted on. | The page says whose line, and that it stops. |
 | Real time allows no round to be 25 rounds late. | The runs were `live in real time`, despite the waits. | Waits for a takeover or a resume do not count. |
 | The loopback trial stood under "without ssh", beside `--host-index`. | It works with and without that option. | The page says so. |
+
+## A newcomer's reading, before 0.5.0
+
+The reader was again a model that had the manual and no source. It did the tutorial, killed a live run of `overload` with SIGKILL and resumed it, and replayed that run and the example of `wraps.c`. The verdicts were as the pages said. It stumbled only over resuming.
+
+| where | the stumble | settled |
+|---|---|---|
+| The page | Its only example was a Slurm script, and it said last that the first start needs `--resume` too. | It says so first, with a plain command, and a table of what each signal does. |
+| `verify` and `run` on the killed folder | Both advised `gather`, which rules out a resume. Neither named `--resume`. | The page warns of it. |
+| `--resume` without the first start's `--rounds` | The error spoke of "another scenario", and did not say what differed. | The page asks for the very same command. |
+| The replay's example | Nothing said why it needs `--trust-code`, or in which folder to type it. | The page says both. |
+
+## Shortening the manual
+
+The pages other than those of figures and known issues had 43,900 words by `wc -w`, and the aim was 28,000. They came to about 33,000, of which 2,400 are the bars of tables.
+
+| what was tried | result |
+|---|---|
+| State each page's model first, and drop the cases that follow from it | Most of the gain. Live runs, screening and the controller lost about 40% each. |
+| Leave the fields of `summary.json` and `run.json` to their structs | The pages keep the keys that a user reads, and link to the source for the rest. |
+| Move a maintainer's details to the entry of that decision | The law's clauses, pacing, helpers, Modbus and FMUs. |
+| Shorten the judge's rules | Only a tenth. Each sentence there changes some verdict, so the page can shrink only with the judge. |
+| Shorten the tables of keys and of the plug-ins' API | Not done. They are the only reference that a user has. |
+
+A script compared the names in backticks before and after, to find keys and options that a cut had lost. A second reading against the old text found one summary that was wrong: a `long_spike` is told by its delay, and not by how long a link goes without timely messages.
