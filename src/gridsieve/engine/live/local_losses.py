@@ -86,9 +86,10 @@ class LocalLosses:
         senders, far_slots = self._far_ends[receivers, slots].astype(np.int64).T
         keys = senders << 32 | rounds
         has_left = (self._sent(keys) >> far_slots & 1 == 1) & self._has(keys + 1)
-        earlier = self._sent(keys[:, None] - _LOOK_BACK) >> far_slots[:, None] & 1 == 1
-        before = rounds - np.where(earlier, _LOOK_BACK, TIMELY_ROUNDS).min(axis=1)
-        yield from np.column_stack([receivers, senders, rounds, before])[has_left].tolist()
+        lost = np.flatnonzero(has_left)  # few: the others are of links at rest
+        earlier = self._sent(keys[lost, None] - _LOOK_BACK) >> far_slots[lost, None] & 1 == 1
+        before = rounds[lost] - np.where(earlier, _LOOK_BACK, TIMELY_ROUNDS).min(axis=1)
+        yield from np.column_stack([receivers[lost], senders[lost], rounds[lost], before]).tolist()
 
     def _sent(self, keys: NDArray[Any]) -> NDArray[Any]:
         """The slots of each of these receipts, and none where it is not here."""
