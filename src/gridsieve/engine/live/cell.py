@@ -166,7 +166,7 @@ class Cell(PartThread):
     def _supervise(self, group: ProcessGroup, startup: Startup) -> None:
         host, part = self._host, self._part
         patience_s = min(part.wait_s, host.rig.overdue_s)
-        supervision = Supervision(part, group, self._recorder, patience_s, host.is_interrupted)
+        supervision = Supervision(host, part, group, self._recorder, patience_s)
         supervision.hurry()
         absences = self._absences(part, self._crew.orders)
         while not (supervision.failure or self._is_to_yield()):
@@ -182,8 +182,6 @@ class Cell(PartThread):
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
             self._crew.follow(group.clock)
-            if host.needs_room():
-                group.give_way()
             if supervision.tick():
                 self._cut(supervision.rounds)
             startup.advise(supervision.rounds)

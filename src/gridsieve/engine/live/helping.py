@@ -118,7 +118,7 @@ class Share(PartThread):
 
     def _supervise(self, configs: Configs, group: ProcessGroup, startup: Startup) -> None:
         part, recorder = self._part, self._recorder
-        supervision = Supervision(part, group, recorder, part.wait_s, self._host.is_interrupted)
+        supervision = Supervision(self._host, part, group, recorder, part.wait_s)
         absences = self._absences(part, self._orders)
         while not (supervision.failure or supervision.is_over()):
             if self.is_dropped:
@@ -126,8 +126,6 @@ class Share(PartThread):
             self._obey(configs, group)
             group.clock.pause(absences.stop_time(group.clock))
             self._reached = supervision.rounds
-            if self._host.needs_room():
-                group.give_way()
             if supervision.tick():
                 self._rounds = supervision.rounds
                 self._deliver(recorder.cut(self._rounds)[0])

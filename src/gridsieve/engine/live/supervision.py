@@ -2,9 +2,9 @@
 
 import math
 import time
-from collections.abc import Callable
 
 from gridsieve.engine.live.group import ProcessGroup
+from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.lag import LagWatch
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.status import PID
@@ -22,19 +22,14 @@ _ENDING_S = 1.0  # for each last round of a cell that is cut short
 class Supervision:
     """Of a group that has been started. A plant may stand still for ``patience_s``.
 
-    Once this host ``is_interrupted``, a controller that is killed has had the same signal.
+    Once the host ``is_interrupted``, a controller that is killed has had the same signal.
     """
 
     def __init__(
-        self,
-        part: Part,
-        group: ProcessGroup,
-        recorder: Recorder,
-        patience_s: float,
-        is_interrupted: Callable[[], bool],
+        self, host: Host, part: Part, group: ProcessGroup, recorder: Recorder, patience_s: float
     ) -> None:
         self._part, self._group, self._recorder = part, group, recorder
-        self._patience_s, self._is_interrupted = patience_s, is_interrupted
+        self._host, self._patience_s = host, patience_s
         clock = group.clock
         self.rounds = int(clock.first)  # that all have run, before any failure
         self.failure: SimulatorError | None = None  # the first: a broken plug-in fails many alike
@@ -54,6 +49,8 @@ class Supervision:
 
     def tick(self) -> bool:
         """Wait a little, and record what is new. True if the recorder is then to be cut."""
+        if self._host.needs_room():
+            self._group.give_way()
         time.sleep(max(0.0, min(TICK_S, self._cut_due - time.monotonic())))
         clock = self._group.clock
         self._watch_plants()
@@ -131,7 +128,7 @@ class Supervision:
                 case Failed():
                     self._fail(error_of(seen))
                     continue
-                case Killed() if self._is_interrupted():
+                case Killed() if self._host.is_interrupted():
                     continue
                 case Overrun():
                     self._lag.charge(seen)
