@@ -24,8 +24,9 @@ from gridsieve.engine.live.processes.affinity import (
     stand_aside,
     step_in,
 )
-from gridsieve.engine.live.processes.loops import ControllerLoop, PlantLoop, Terminal
+from gridsieve.engine.live.processes.controller_loop import ControllerLoop
 from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.plant_loop import PlantLoop, Terminal
 from gridsieve.engine.live.processes.stopwatch import CostMeter
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive

@@ -29,7 +29,7 @@ from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, Layout
 from gridsieve.engine.live.processes import drill, spool, wires
 from gridsieve.engine.live.processes.keytables import KeyTables
-from gridsieve.engine.live.processes.loops import Terminal
+from gridsieve.engine.live.processes.plant_loop import Terminal
 from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive

@@ -8,8 +8,8 @@ from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.processes.affinity import go_first
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.lockstep import FarControllers, Outlet
-from gridsieve.engine.live.processes.loops import PlantLoop, Terminal
 from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.plant_loop import PlantLoop, Terminal
 from gridsieve.engine.live.processes.snapshots import SavedModel
 from gridsieve.engine.live.processes.spool import Area, Ring
 from gridsieve.engine.live.processes.status import (
