@@ -1,6 +1,7 @@
 """The ``gridsieve`` command."""
 
 import atexit
+import gc
 import os
 import signal
 import sys
@@ -90,6 +91,7 @@ def main() -> None:
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
         signal.signal(signal.SIGHUP, _hang_up)
     atexit.register(_keep_status)  # now, so that it comes after all that could hang at the exit
+    atexit.register(gc.freeze)  # or Python takes 0.1 s to free its modules, object by object
     terminal.forgive_errors()
     processes.claim_interpreter()
     try:
