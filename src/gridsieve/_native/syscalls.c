@@ -11,7 +11,9 @@
 #include <stdlib.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 enum { MEMINFO = 55, MEMINFO_DROPS = 8 };
@@ -72,6 +74,23 @@ static PyObject *waited_s(PyObject *module, PyObject *schedstat) {
     return PyFloat_FromDouble(strtoull(rest, NULL, 10) / 1e9);
 }
 
+/* A child is there to be waited for, or has left its size in the parent's account. Linux
+ * keeps neither only if the parent has changed what SIGCHLD does. */
+static PyObject *is_alone(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2) return PyErr_Format(PyExc_TypeError, "expected a descriptor and a count");
+    long tasks = PyLong_AsLong(args[0]), threads = PyLong_AsLong(args[1]);
+    if (PyErr_Occurred()) return NULL;
+    struct stat folder;
+    struct rusage reaped;
+    struct sigaction action;
+    siginfo_t child;
+    return PyBool_FromLong(
+        fstat(tasks, &folder) == 0 && (long)folder.st_nlink == 2 + threads &&
+        waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0 && errno == ECHILD &&
+        getrusage(RUSAGE_CHILDREN, &reaped) == 0 && reaped.ru_maxrss == 0 &&
+        sigaction(SIGCHLD, NULL, &action) == 0 && action.sa_handler == SIG_DFL);
+}
+
 static PyMethodDef functions[] = {
     {"place", (PyCFunction)(void (*)(void))place, METH_FASTCALL, NULL},
     {"set_slice", set_slice, METH_VARARGS, NULL},
@@ -80,6 +99,7 @@ static PyMethodDef functions[] = {
     {"drops", drops, METH_O, NULL},
     {"sleeps", sleeps, METH_NOARGS, NULL},
     {"waited_s", waited_s, METH_O, NULL},
+    {"is_alone", (PyCFunction)(void (*)(void))is_alone, METH_FASTCALL, NULL},
     {NULL},
 };
 

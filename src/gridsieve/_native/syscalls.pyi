@@ -20,3 +20,9 @@ def sleeps() -> int:
 
 def waited_s(schedstat: int, /) -> float:
     """For a core, by a thread's open ``/proc/ID/schedstat``. 0 once the thread has ended."""
+
+def is_alone(tasks: int, threads: int, /) -> bool:
+    """Whether this process has just so many threads, and has never had a child.
+
+    ``tasks`` is its open ``/proc/self/task``. False where the kernel does not say.
+    """

@@ -24,7 +24,7 @@ WAYS = {
 }
 
 
-def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S", born=0, pids=None):
+def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S", born=0, pids=None, alone=0):
     """What is told in 60 strict rounds of 1 s, if a process wants a core in these spans."""
     descriptor = memory_file("page", status.PAGE)
     pages, told, now = status.StatusPages(descriptor, 0, 1), [], 0.0
@@ -45,6 +45,7 @@ def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S", born=0, pids=N
     monkeypatch.setattr(kernel, "state", lambda _: state)
     watch = BackgroundWatch(pages, {0: (A, 0.0)}, 1.0, told.append)
     while (now := watch.due()) < 60:
+        pages.set(0, status.ALONE, 9.0 if now < alone else 0.0)
         watch.look(now)
     watch.finish()
     return ByKind(told)
@@ -56,6 +57,10 @@ class TestInStrictTime:
     def test_work_of_over_ten_rounds_is_named(self, monkeypatch, worker, end):
         (slow,) = watched(monkeypatch, [(20, end)], worker=worker)[SlowCode]
         assert (slow.node, slow.own_ms) == (A, pytest.approx(1000 * (min(end, 60) - 20), abs=200))
+
+    def test_the_first_work_of_one_that_was_alone_counts_in_full(self, monkeypatch, worker):
+        (slow,) = watched(monkeypatch, [(20.2, 32.2)], worker=worker, alone=20.2)[SlowCode]
+        assert slow.own_ms == pytest.approx(12_000, abs=200)
 
     def test_work_that_needs_more_than_its_round_is_an_overrun(self, monkeypatch, worker):
         told = watched(monkeypatch, [(at, at + 1.25) for at in range(8, 56, 8)], worker=worker)
@@ -69,6 +74,29 @@ class TestInStrictTime:
 
     def test_nor_is_work_that_only_lacks_a_core(self, monkeypatch, worker):
         assert not watched(monkeypatch, [(10, 50)], 0.02, worker)[Overrun]
+
+
+ALONE = """
+import os, signal, subprocess, threading, time
+from gridsieve._native.syscalls import is_alone
+tasks = os.open("/proc/self/task", os.O_RDONLY)
+before = is_alone(tasks, 1)
+{}
+print(before, is_alone(tasks, 1))
+"""
+COMPANY = {
+    "thread": "threading.Thread(target=time.sleep, args=[9], daemon=True).start()",
+    "child": "os.fork() or os._exit(0)",
+    "daemon": "os.waitpid(os.fork() or os._exit(0), 0)",
+    "spawned": "subprocess.run('true')",
+    "never reaped": "signal.signal(signal.SIGCHLD, signal.SIG_IGN); subprocess.run('true')",
+}
+
+
+@pytest.mark.parametrize("way", COMPANY)
+def test_code_that_may_have_left_anything_running_is_no_longer_alone(way):
+    told = subprocess.check_output([sys.executable, "-c", ALONE.format(COMPANY[way])], text=True)
+    assert told == "True False\n"
 
 
 def test_a_family_is_not_searched_again_while_no_process_starts(monkeypatch):

@@ -12,6 +12,7 @@ from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.status import FORKED, WARM
+from gridsieve.engine.live.processes.stopwatch import METERED_ROUNDS
 from gridsieve.engine.live.processes.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.errors import MachineError, SimulatorError
 from gridsieve.records.observations import Failed
@@ -21,7 +22,6 @@ LEAD_S = 0.1  # from opening a gate until the first round
 _LOOK_S = 0.005
 _SUSPENDED_S = 1.0  # between two looks
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
-_ADVICE_ROUND = 200  # a policy may judge nothing at first
 
 
 class Dismissed(Exception):
@@ -95,7 +95,7 @@ class Startup:
 
     def advise(self, rounds: float) -> None:
         """Say once if strict time is too fast. Only real rounds tell what a user's policy costs."""
-        if (costs := self._costs) and (rounds >= _ADVICE_ROUND or not costs.lacks_policy):
+        if (costs := self._costs) and (rounds >= METERED_ROUNDS or not costs.lacks_policy):
             self._costs = None
             if self.slowdown < (least := costs.measured()):
                 self._note(f"this machine may miss rounds: it needs --slowdown {least:g}")

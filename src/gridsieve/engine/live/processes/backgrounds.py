@@ -58,6 +58,9 @@ class BackgroundWatch:
                 if self._pages.get(worker, OVERRUN):
                     self._pages.set(worker, OVERRUN, 0.0)
                     self._tell(Overrun(round, node.name))
+                if node.background.is_empty(self._pages, worker):  # one wake serves all of those
+                    node.round, node.due = round, math.floor(position) + 1
+                    continue
                 self._follow(worker, node, round)
                 node.round, node.due = round, round + 2 + node.phase - LOOK
                 if node.own_s or node.busy_s > QUIET * self._period:  # a rest may be short

@@ -139,7 +139,8 @@ class Barrier:
             return False
         if self._backgrounds[worker].pid != pid:
             self._backgrounds[worker] = Background(pid)
-        return self._backgrounds[worker].goes_on(self._clock.period, newest_pid)
+        own = self._backgrounds[worker]
+        return not own.is_empty(self._pages, worker) and own.goes_on(self._clock.period, newest_pid)
 
     def _owes(self, worker: i64, round: i64) -> bool:
         return self._pages.get(worker, DONE) < float(round)

@@ -33,7 +33,7 @@ from gridsieve.engine.live.processes.status import (
     Mirror,
     StatusPages,
 )
-from gridsieve.engine.live.processes.stopwatch import CostMeter, Stopwatch
+from gridsieve.engine.live.processes.stopwatch import METERED_ROUNDS, CostMeter, Stopwatch
 from gridsieve.engine.live.processes.turns import Cores
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE
 from gridsieve.engine.node import footprint
@@ -191,6 +191,8 @@ class ControllerLoop:
                 self.stopwatch.stop(now - woke, period)
             if meter is not None:
                 meter.end_round(round, node.judged())
+                if round >= METERED_ROUNDS:
+                    self.meter = None
             wires.command(self._command.words, node.setpoint, round)
             self._command.store()
             behind_s = max(0.0, now - began)

@@ -7,6 +7,7 @@ while a thread or a process that it started still wants a core.
 import time
 from collections import deque
 
+from gridsieve.engine.live.processes.status import ALONE, CPU, PID, StatusPages
 from gridsieve.system import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
@@ -59,6 +60,12 @@ class Background:
         self._cpu_s: dict[int, float] = {}  # by process, at the last look
         self._unsearched = 0  # rounds until it looks for processes that others started
         self._searched_at: list[int | None] = [None, None]  # the newest pid, at the last two
+
+    def is_empty(self, pages: StatusPages, worker: int) -> bool:
+        """By the controller's own word. Once it is not, the count begins where that left off."""
+        if is_empty := 0 < self.pid == pages.get(worker, PID) == pages.get(worker, ALONE):
+            self._cpu_s[self.pid] = pages.get(worker, CPU)
+        return is_empty
 
     def goes_on(self, period: float, newest_pid: int | None) -> bool:
         """Call this once in each round, when the controller has ended that.

@@ -27,6 +27,7 @@ BEHIND: Final = 5  # the most rounds by which it was late, since the monitor too
 # Of a controller. What changes in every round shares one cache line.
 WOKE: Final = 6  # when it began the round that it is in, on the monotonic clock; 0 between two
 CPU: Final = 7  # its process's CPU seconds shortly before that round
+ALONE: Final = 8  # its process id, for as long as a user's code has started no thread or process
 SKIPPING: Final = 9  # the last round that it was too late for, plus one
 OVERRUN: Final = 10  # its own seconds in a round that it overran, until the cell is taken
 HOME: Final = 11  # the core that the launcher has dealt it, or a plant process

@@ -12,11 +12,13 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve._native import syscalls
-from gridsieve.engine.live.processes.status import CPU, OVERRUN, REAL_COST, StatusPages
+from gridsieve.engine.live.processes.status import ALONE, CPU, OVERRUN, REAL_COST, StatusPages
 from gridsieve.system import kernel
 
 _UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep
+_OWN_THREADS: Final = 2  # a controller's, and its store's
+METERED_ROUNDS: Final = 200  # a policy may judge nothing at first
 _take_sigcont: Final = syscalls.take_sigcont
 
 
@@ -66,11 +68,29 @@ class Sleeper:
 
 
 @final
+class Solitude:
+    """Says on a controller's page that its user's code has left nothing running to be watched."""
+
+    def __init__(self, page: StatusPages) -> None:
+        self._page = page
+        self._tasks = os.open("/proc/self/task", os.O_RDONLY)  # for as long as the process lives
+        self._ask = syscalls.is_alone
+        self._lasts: bool = self._ask(self._tasks, _OWN_THREADS)
+        page.set(0, ALONE, float(os.getpid() if self._lasts else 0))
+
+    def check(self) -> None:
+        if self._lasts and not self._ask(self._tasks, _OWN_THREADS):
+            self._lasts = False
+            self._page.set(0, ALONE, 0.0)
+
+
+@final
 class Stopwatch:
     """Keeps the CPU time on a controller's page, and posts each overrun there."""
 
     def __init__(self, page: StatusPages) -> None:
         self.sleeper: Sleeper | None = None
+        self.solitude: Solitude | None = None
         self._page = page
         self._untold_s = 0.0  # that its rounds have lasted since it posted its CPU time
 
@@ -84,6 +104,8 @@ class Stopwatch:
 
     def stop(self, lasted_s: float, period: float) -> None:
         """Call this before the plant process can see that the round has ended."""
+        if self.solitude is not None:
+            self.solitude.check()
         if lasted_s > period:
             own_s = min(lasted_s, time.process_time() - self._page.get(0, CPU))
             if self.sleeper is not None:
