@@ -1,4 +1,4 @@
-"""Killed runs of 0.5.0, on several hosts after a takeover. make_ledger_sample.py made each, once."""
+"""Killed runs of 0.5.0, two of them after a takeover. make_ledger_sample.py made each, once."""
 
 import json
 import tarfile

@@ -4,12 +4,15 @@ import os
 import pickle
 import re
 import shutil
+import sqlite3
 import struct
+import tarfile
 import time
 import tracemalloc
 import zlib
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import count
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -24,6 +27,9 @@ from gridsieve.errors import InputError
 from gridsieve.gathering import absent, checkpoints, draft
 from gridsieve.judge import progress, tables
 from gridsieve.judge.island import IslandJudge
+from gridsieve.ledger import entries
+from gridsieve.ledger.disk import SqliteDisk
+from gridsieve.ledger.store import LEDGER, Name
 from gridsieve.records import bulk, log, packing
 from gridsieve.records.info import saved_info
 from gridsieve.records.raw import ROW_SIZE
@@ -321,11 +327,56 @@ def test_so_do_a_kept_verdict_and_a_checkpoint(tmp_path):
     assert inflate(zlib.compress(large := bytes(2**25 + 1)), "it") == large
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its bytes are counted")
-def test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused():
+def test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused(monkeypatch):
     class Copy:
         def __reduce__(self, data=bytes(2**20)):
             return progress._array, (data, "u1", (len(data),))
 
-    with pytest.raises((InputError, pickle.UnpicklingError)):
-        progress.loads(pickle.dumps([Copy() for _ in range(1200)]), None)
+    monkeypatch.setattr("gridsieve.system.unpacking._FREE_BYTES", 2**20)
+    with pytest.raises(InputError, match="unpacked, it is larger"):
+        progress.loads(pickle.dumps([Copy() for _ in range(120)]), None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle makes room up to any index")
+def test_a_checkpoint_of_a_few_bytes_takes_little_memory():
+    tracemalloc.start()
+    try:
+        with suppress(InputError, pickle.UnpicklingError):
+            progress.loads(b"N" + pickle.LONG_BINPUT + struct.pack("<I", 2**22) + b".", None)
+        assert tracemalloc.get_traced_memory()[1] < 2**24
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize("name", ["state/isle/0/store", "keys.json"])
+def test_a_file_that_is_nearly_all_hole_is_not_read(shell, theirs, name):
+    os.truncate(theirs / name, 2**31)
+    status, said = capped(shell, "verify", "run")
+    assert status == 3 and f"{name}: it is larger than the limit" in said
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["DELETE FROM identity", "DROP TABLE identity; CREATE VIEW identity AS SELECT 'any' AS id"],
+    ids=["unfinished", "computed"],
+)
+def test_a_hosts_database_that_is_not_as_gridsieve_makes_it_counts_as_damaged(tmp_path, script):
+    SqliteDisk(path := tmp_path / "registers.db").close(for_good=True)
+    SqliteDisk(path, read_only=True).close()
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(script)
+    with pytest.raises(OSError, match=r"registers\.db"):
+        SqliteDisk(path, read_only=True)
+
+
+def test_segments_that_a_ledger_only_claims_take_no_memory(shell):
+    with tarfile.open(Path(__file__).parents[1] / "formats/ledger-5/store.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(shell.folder)
+    paths = {int(path.name): path for path in shell.folder.glob("store/ledger/0/[0-9]*")}
+    found = {at: entries.decode_entry(at, path.read_bytes()) for at, path in paths.items()}
+    (at,) = (at for at, entry in found.items() if isinstance(entry, entries.Fence))
+    forged = msgspec.structs.replace(found[at], end=10**9)
+    paths[at].write_bytes(entries.encode(Name(LEDGER, at), forged))
+    status, said = capped(shell, "gather", "new", "--store", "store", "--no-report")
+    assert status == 3 and "not all logs could be fetched" in said

@@ -19,6 +19,7 @@ from gridsieve.judge.graph import Graph
 from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
+from gridsieve.system.unpacking import Allowance
 
 _OF_THE_SETTING: dict[type, str] = {Setting: "", Graph: "graph", StatedGrid: "grid"}
 
@@ -88,9 +89,17 @@ class _Reader(pickle.Unpickler):
     def __init__(self, data: bytes, setting: Setting) -> None:
         super().__init__(io.BytesIO(data))
         parts = {name: getattr(setting, name, setting) for name in _OF_THE_SETTING.values()}
-        plain = bool, int, float, Counter, _array, _new
+        plain = bool, int, float, Counter, _new
         self._known: dict[tuple[str, str], Any] = {(o.__module__, o.__name__): o for o in plain}
         self._known[__name__, _part.__name__] = parts.__getitem__
+        (allowance := Allowance("a checkpoint")).spend(len(data), [])
+
+        def counted(content: bytes, kind: str, shape: tuple[int, ...]) -> Array:
+            """Any number of arrays may be made of the same bytes."""
+            allowance.spend(0, [memoryview(content).nbytes])
+            return _array(content, kind, shape)
+
+        self._known[__name__, _array.__name__] = counted
 
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) not in self._known:

@@ -84,7 +84,7 @@ class SqliteDisk:
                 self._database.executescript(_SET_UP)
                 self._database.execute("INSERT OR IGNORE INTO identity VALUES (0, ?)", (_new_id(),))
                 folders.sync_path(path.parent)
-            self.id = str(self._database.execute("SELECT id FROM identity").fetchone()[0])
+            self.id = self._identity()
             if not read_only:
                 # A start that is killed between a write and its witness has told nobody of it.
                 tokens = self._database.execute("SELECT last, previous FROM tokens").fetchone()
@@ -103,6 +103,15 @@ class SqliteDisk:
         self._database.close()
         if self._witness is not None:
             self._witness.close(forget=for_good)
+
+    def _identity(self) -> str:
+        """A stranger's view or computed column could take any time and memory."""
+        query = "SELECT sql FROM sqlite_master WHERE sql IS NOT NULL"
+        for (sql,) in self._database.execute(query):
+            if str(sql).replace("TABLE", "TABLE IF NOT EXISTS") + ";" not in _SET_UP.splitlines():
+                raise sqlite3.DatabaseError("it holds what gridsieve has not put there")
+        ((id,),) = self._database.execute("SELECT id FROM identity")
+        return str(id)
 
     def _write(self, *rows: tuple[str, int, bytes]) -> None:
         assert self._witness is not None

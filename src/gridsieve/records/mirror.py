@@ -12,7 +12,8 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
-from itertools import count
+from heapq import merge
+from itertools import count, groupby, islice
 from pathlib import Path
 from threading import Lock
 from typing import NamedTuple, ParamSpec, TypeVar
@@ -124,25 +125,26 @@ class Mirror(Store):
         if (inner := self._inner) is None:
             return
         await self._do(self._add_entries, list(ledger.entries))
-        wanted: dict[str, set[int]] = {id: set() for id in ledger.writers}
+        wanted: dict[str, set[range]] = {id: set() for id in ledger.writers}
         for number in range(len(ledger.islands)) if islands is None else islands:
             for span in ledger.islands[number].spans:
-                wanted[span.writer].update(span.segments)
+                wanted[span.writer].add(span.segments)
         errors: list[BaseException] = []
 
         async def fetch(name: Name) -> bytes:
             async with self._turns:
                 return await inner.fetch(name)
 
-        async def copy(id: str, numbers: set[int]) -> None:
+        async def copy(id: str, spans: set[range]) -> None:
+            """A stranger's ledger may claim any number of segments, so they are never listed."""
             async with self._fetching[id]:
                 if islands is None and ledger.writers[id].owns:
-                    numbers.update(range(await inner.length(id)))
-                for folder in {self._folder, *beside} if numbers else ():
-                    numbers -= await asyncio.to_thread(_numbers, folder, id)
-                names = [Name(id, number) for number in sorted(numbers)]
-                for first in range(0, len(names), _AT_ONCE):
-                    batch = names[first : first + _AT_ONCE]
+                    spans.add(range(await inner.length(id)))
+                held: set[int] = set()
+                for folder in {self._folder, *beside} if any(spans) else ():
+                    held |= await asyncio.to_thread(_numbers, folder, id)
+                names = (Name(id, at) for at, _ in groupby(merge(*spans)) if at not in held)
+                while batch := list(islice(names, _AT_ONCE)):
                     values = await asyncio.gather(*map(fetch, batch), return_exceptions=True)
                     for name, value in zip(batch, values, strict=True):
                         if isinstance(value, BaseException):
@@ -156,7 +158,7 @@ class Mirror(Store):
                     if all(isinstance(value, BaseException) for value in values):
                         return
 
-        copies = (copy(id, numbers) for id, numbers in wanted.items() if numbers or islands is None)
+        copies = (copy(id, spans) for id, spans in wanted.items() if spans or islands is None)
         failed = filter(None, await asyncio.gather(*copies, return_exceptions=True))
         for error in (*failed, *errors):
             raise error

@@ -63,6 +63,8 @@ REPORT = "report.html"
 SUMMARY = "summary.json"
 VERDICT = (SUMMARY, REPORT)
 _READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, RESUME, "summary.json", "outside.toml")
+_READ_WHOLE = "store", ".json", "ledger", MANIFEST, TABLED, GIVEN  # by the ends of their names
+_MOST_WHOLE_BYTES = 1 << 30
 
 
 def matches(name: str, patterns: tuple[str, ...]) -> bool:
@@ -84,8 +86,13 @@ def has_foreign_records(folder: Path) -> bool:
 
 def require_plain(folder: Path, entries: tuple[str, ...] = _READ) -> None:
     """A link may lead to any file of the user's, and a device or a pipe may never end."""
-    for path in _irregular(folder, entries):
-        raise not_plain(path)
+    for entry in _files(folder, entries):
+        if not entry.is_file(follow_symlinks=False):
+            raise not_plain(Path(entry))
+        with suppress(FileNotFoundError):  # its run may be going on
+            if entry.name.endswith(_READ_WHOLE) and entry.stat().st_size > _MOST_WHOLE_BYTES:
+                words = f"it is larger than the limit of {_MOST_WHOLE_BYTES >> 30} GiB"
+                raise OSError(errno.EFBIG, words, entry.path)
 
 
 def not_plain(path: Path) -> OSError:
@@ -94,12 +101,12 @@ def not_plain(path: Path) -> OSError:
     return OSError(errno.EPERM, words, str(path))
 
 
-def _irregular(folder: Path, patterns: tuple[str, ...]) -> Iterator[Path]:
+def _files(folder: Path, patterns: tuple[str, ...]) -> Iterator[os.DirEntry[str]]:
     entries = []
     with suppress(OSError), os.scandir(folder) as listing:  # whoever reads it names the error
         entries = [entry for entry in listing if matches(entry.name, patterns)]
     for entry in entries:
         if entry.is_dir(follow_symlinks=False):
-            yield from _irregular(Path(entry), ("*",))
-        elif not entry.is_file(follow_symlinks=False):
-            yield Path(entry)
+            yield from _files(Path(entry), ("*",))
+        else:
+            yield entry

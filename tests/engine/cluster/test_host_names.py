@@ -25,6 +25,7 @@ exec sh -c "$last"
     ("listed", "names"),
     [
         ("a, b", "a b"),
+        ("a\r\nb n[1, 3]\n", "a b n1 n3"),
         ("node[01-02]", "node01 node02"),
         ("n[9-11,07],me@gpu[3],x", "n9 n10 n11 n07 me@gpu3 x"),
         ("r[1-2]-n[099-100].lan", "r1-n099.lan r1-n100.lan r2-n099.lan r2-n100.lan"),

@@ -16,6 +16,8 @@ from live_rigs import SECRET, Command, hijack, scenario, wait_for
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
 from gridsieve.records import store, tape
+from gridsieve.records.opcodes import OLD_SAMPLE
+from gridsieve.records.tape import operation
 from gridsieve.runfolder import manifest, sizes, tapes
 from gridsieve.runner import recording
 
@@ -247,10 +249,11 @@ def piece(node, data):
         (lambda data: data + piece(0, b"\xfe"), "is damaged: an operation is unknown"),
         (lambda data: data + piece(9, b"\xc0"), "is damaged: a piece belongs to nobody"),
         (lambda data: data + piece(0, b"\xda\0\0\0\0\xc0"), "is damaged: .* out of place"),
+        (lambda data: data + piece(0, operation(OLD_SAMPLE, 1 << 31)), "no run reaches"),
         (lambda data: data + piece(0, bytes(1 << 24)) * 80, "larger than the limit"),
         (lambda data: data + piece(0, b"\xc8" * (1 << 22)), "larger than the limit"),
     ],
-    ids=["short", "flipped", "padded", "unknown", "stranger", "backward", "oversized", "idle"],
+    ids=["short", "flip", "padded", "unknown", "stranger", "backward", "far", "oversized", "idle"],
 )
 def test_a_damaged_tape_is_refused_even_if_the_manifest_vouches_for_it(copy, change, reason):
     path = tapes.path(copy, 1)

@@ -29,7 +29,7 @@ SILENCE_S = 30.0  # until a silent host's islands are taken over, so that they r
 _NAME = re.compile(r"(\w[\w.-]*@)?\w[\w.-]*", re.ASCII)
 _RANGE = re.compile(r"(\d{1,9})(?:-(\d{1,9}))?", re.ASCII)
 _BRACKETS = re.compile(r"([^\[]*)\[([^\]]*)\](.*)")
-_OUTER_COMMA = re.compile(r",(?![^\[]*\])")
+_SEPARATOR = re.compile(r"(?:\s*,\s*|\s+)(?![^\[]*\])")
 _SSH_CONFIG_S = 10.0
 _GUEST_FOLDER = re.compile(r"(earlier-\w+-)?host-[1-9]\d*")
 
@@ -180,8 +180,8 @@ def check_wait(wait_s: float) -> None:
 
 
 def expand(listed: str) -> list[str]:
-    """The names in a list with commas. It may have Slurm's ranges, such as ``node[01-03,07]``."""
-    names = (name for item in _OUTER_COMMA.split(listed) for name in _expand(item.strip()))
+    """The names between commas or spaces. They may have Slurm's ranges, as ``node[01-03,07]``."""
+    names = (name for item in _SEPARATOR.split(listed.strip()) for name in _expand(item))
     return list(islice(names, MOST_HOSTS + 1))
 
 

@@ -14,6 +14,7 @@ from gridsieve.runfolder import tapes
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event
+from gridsieve.system.rounds import NEVER
 
 KEPT_ROUNDS = 32  # all that a node or the plant gives is kept for so long
 
@@ -122,6 +123,8 @@ def _of_node(found: Survey, recorded: tapes.Tape, place: int, neighbors: list[in
 
 
 def _note_reads(found: Survey, met: tape.Round, neighbors: list[int]) -> None:
+    if max([met.sample or 0, *(name.round for name in met.heard)]) >= NEVER:
+        raise ValueError("a sample or a datagram is of a round that no run reaches")
     oldest = met.round - KEPT_ROUNDS
     if met.sample is not None and met.sample <= oldest:
         found.awaited[PLANT].add(met.sample)
