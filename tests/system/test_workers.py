@@ -3,6 +3,7 @@ import time
 
 import psutil
 import pytest
+from threadpoolctl import threadpool_info, threadpool_limits
 
 from gridsieve.errors import SimulatorError
 from gridsieve.system import workers
@@ -53,3 +54,12 @@ def test_a_workers_death_is_seen_though_its_child_holds_its_pipe():
         pytest.raises(SimulatorError, match="exited with status 7"),
     ):
         list(workers.each(work, [0, 1], 2))
+
+
+def test_workers_have_one_thread_of_blas_and_their_caller_keeps_its_own():
+    def counts(_=None):
+        return {one["num_threads"] for one in threadpool_info() if one["user_api"] == "blas"}
+
+    with threadpool_limits(2, "blas"):
+        assert list(workers.each(counts, range(2), 2)) == [{1}, {1}]
+        assert counts() == {2}

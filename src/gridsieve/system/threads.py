@@ -3,6 +3,8 @@
 import ctypes
 import os
 import re
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 ONE = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}  # for libraries that are yet to load
@@ -26,12 +28,28 @@ def limit_openmp() -> None:
 
 
 def limit_openblas() -> None:
-    """NumPy and SciPy each bring a copy of it, with a prefix and a suffix to its names."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    names = [f"{a}openblas_set_num_threads{z}" for a in ("", "scipy_") for z in ("", "64_")]
+    for set_count, _ in _threaded_openblas():
+        set_count(1)
+
+
+@contextmanager
+def one_openblas_thread() -> Iterator[None]:
+    """For forks to inherit. A fork that sets the count itself first starts all of the threads."""
+    with ExitStack() as exits:
+        for set_count, count in _threaded_openblas():
+            exits.callback(set_count, count)
+            set_count(1)
+        yield
+
+
+def _threaded_openblas() -> Iterator[tuple[Callable[[int], object], int]]:
+    """NumPy and SciPy each bring a copy of it, with a prefix and a suffix to its names."""
+    names = [f"{a}openblas_%s_num_threads{z}" for a in ("", "scipy_") for z in ("", "64_")]
     for library in _loaded("openblas", _OPENBLAS):
-        for name in (name for name in names if hasattr(library, name)):
-            library[name](1)
+        for name in (name for name in names if hasattr(library, name % "set")):
+            if (count := library[name % "get"]()) > 1:
+                yield library[name % "set"], count
 
 
 def _loaded(word: str, file: re.Pattern[str]) -> list[ctypes.CDLL]:

@@ -14,7 +14,7 @@ from contextlib import ExitStack, contextmanager
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from gridsieve.system import cgroups
+from gridsieve.system import cgroups, threads
 from gridsieve.system.children import Helper
 
 Item = TypeVar("Item")
@@ -84,9 +84,10 @@ def pool(job: Callable[[Item], Result], count: int) -> Iterator[Callable[[Item],
 
     with ExitStack() as exits:
         try:
-            for _ in range(count):
-                helpers.append(exits.enter_context(Worker(job)))
-                idle.put(helpers[-1])
+            with threads.one_openblas_thread():  # else each worker's threads spin on all cores
+                for _ in range(count):
+                    helpers.append(exits.enter_context(Worker(job)))
+                    idle.put(helpers[-1])
             yield lambda item: waiters.submit(call, item)
         finally:
             waiters.shutdown(wait=False, cancel_futures=True)
