@@ -275,3 +275,11 @@ def test_logs_without_run_json_are_a_run_to_gather(shell):
     assert "To finish its folder: gridsieve gather" in shell("verify", "o", expect=3).stdout
     verdict = json.loads(shell("gather", "o", "--no-report", "--json", expect=3).stdout)
     assert_judged_as_far_as_it_went(shell.folder / "o", verdict)
+
+
+@pytest.mark.serial
+def test_a_run_that_can_go_on_is_not_just_sent_to_gather(shell):
+    kill_long(shell, "--engine", "live", "--resume")
+    said = shell("verify", "o", expect=3).stdout
+    assert "with --resume" in said and "missed or late" not in said
+    assert "give --resume" in shell("run", "small.toml", "--out", "o", expect=2).stderr

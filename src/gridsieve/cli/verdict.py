@@ -77,6 +77,8 @@ def _pace(verdict: Verdict) -> str:
     if verdict.real_time:
         return pace(verdict.engine, 1)
     if verdict.engine == "live" and verdict.slowdown == 1:
+        if not verdict.rounds_run:
+            return "live"
         return "live, but not in real time: too many rounds were missed or late"
     return pace(verdict.engine, verdict.slowdown)
 

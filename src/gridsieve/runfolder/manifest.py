@@ -186,7 +186,10 @@ def _unfinished(folder: Path, flaw: str = "missing") -> str:
         return "the run is still going on, and has no tables until it ends"
     if can_be_gathered(folder):
         command = shlex.join(["gridsieve", "gather", os.path.abspath(folder)])
-        return f"{FILE_NAME} is {flaw}: the run was cut short. To finish its folder: {command}"
+        advice = "To finish its folder"
+        if (folder / names.RESUME).exists():
+            advice = "To go on with it, repeat its command with --resume. To end it for good"
+        return f"{FILE_NAME} is {flaw}: the run was cut short. {advice}: {command}"
     return f"{FILE_NAME} is missing"
 
 

@@ -19,6 +19,7 @@ from struct import Struct
 from gridsieve.errors import InputError
 
 DRAFT = ".draft-"
+RESUME = "resume.json"  # in the folder of a run that can go on
 _SYNCS = 32
 _ANYBODY = 0o666  # a new file's mode, before the umask
 _GLANCE_S = 0.05  # longer than ``is_running`` holds the lock
@@ -157,6 +158,8 @@ def taken(folder: Path) -> InputError:
     advice = "Name a new one, or remove it."
     if (folder / "run.json").exists() and not (folder / "summary.json").exists():
         advice = "Its run has no verdict yet: `gridsieve gather` gives one. Or name a new folder."
+        if (folder / RESUME).exists():
+            advice = "To go on with its run, give --resume. `gridsieve gather` ends it for good."
     return InputError(
         f"{folder}: this folder is not empty, and results are never overwritten. {advice}"
     )
