@@ -16,8 +16,8 @@ from gridsieve.plant.custom import CustomPlant, Outputs
 class Forgetful(Controller):
     """Starts afresh, whatever its store holds."""
 
-    def __init__(self, site, keys, policy, incarnation, setpoint, notices):
-        super().__init__(site, keys, policy, incarnation, None, [])
+    def __init__(self, site, keys, policy, incarnation, setpoint, notices, restless):
+        super().__init__(site, keys, policy, incarnation, None, [], restless)
 
 
 class Boastful(Controller):

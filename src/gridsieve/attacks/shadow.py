@@ -27,9 +27,9 @@ class Shadow:
             real.incarnation + self._late,
             None if isnan(committed) else committed,
             [record.signed for record in real.isolation.records.values()],
+            real.links.restless,
         )
         self.controller.sensors.recall(real.sensors.memory())
-        self.controller.links.restless = real.links.restless
         self._attack = attack
         self._spare = Frame()
         self._datagrams: list[bytes] = []
