@@ -9,13 +9,24 @@
 | FMPy's `simulate_fmu`, which knows both | It owns the loop, whereas a plant is stepped by the run and must give snapshots. Not built. |
 | **Read each array and alias as the scalars that it holds** | Chosen. `fmu_values.py` maps a name to a type, a reference and an element, and all rules above it serve both versions. |
 
-To write one element, the others are read first and written back. That costs a call only for an array that the run sets in part.
+To write one element, the others must be written too. They were first read back just before each write. But the standard allows no read between a write and the next step, and an array of one type can follow a write of another.
+So the arrays are now read once, before anything is set, and the run remembers what it writes.
 
 The versions still differ in four calls: `setupExperiment`, the spelling of the calls for a state, freeing, and the flags of a step. A unit that asks to end the simulation is terminated, and the run has status 3. To go on would judge rounds that the model has disowned.
 
-**Left out.** Clocks, event mode and early return. A round is one communication step, and the controllers act only between rounds. A structural parameter cannot be set either, since it would change the arrays whose names have been checked.
+**The unit's own time.** A step reports how far the unit got, and that was ignored. A unit with an internal step of five rounds gave each value for five rounds, and the verdict took those for the truth.
 
-**What was tried.** Only units that PythonFMU3 builds, in `tests/plant/test_plant_fmi3.py`. No export of a modelling tool was at hand, and the time of a step was not compared with FMI 2's.
+| option | why not, or why |
+|---|---|
+| One step for several rounds, as the standard advises | The rounds between would still have no values. |
+| Refuse by `fixedInternalStepSize` | The attribute is optional. |
+| **End the run if the reported time is a whole round off** | Chosen. A step that does not divide the round passes. PythonFMU3 reports the step's start with each warning, so that time is not used. |
+
+A unit is not allowed to return early. One that does so all the same is stepped on from there. FMI 2 reports no time for a step that succeeds.
+
+**Left out.** Clocks and event mode. A round is one communication step, and the controllers act only between rounds. A structural parameter cannot be set either, since it would change the arrays whose names have been checked.
+
+**What was tried.** Only units that PythonFMU3 builds, and one in C that checks the order of the calls. No export of a modelling tool was at hand, and the time of a step was not compared with FMI 2's.
 
 ## Start values, bounds and messages
 

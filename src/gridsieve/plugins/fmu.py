@@ -3,6 +3,7 @@
 Each instance has a process to itself. See journal/a-process-for-each-fmu.md.
 """
 
+import math
 import struct
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import tempfile
 import weakref
 from collections import deque
 from collections.abc import Callable
+from ctypes import byref, c_bool, c_double
 from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar, TypeVar
@@ -20,7 +22,7 @@ from fmpy.fmi2 import fmi2Fatal, fmi2Warning
 
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plant.custom import MOST_SNAPSHOT, CustomPlant, Inputs, Outputs, Setup
-from gridsieve.plugins.fmu_values import Values, write
+from gridsieve.plugins.fmu_values import Values, Writer
 from gridsieve.plugins.fmu_variables import Variables
 from gridsieve.system import processes
 from gridsieve.system.children import Ended, Helper
@@ -28,7 +30,7 @@ from gridsieve.system.children import Ended, Helper
 Result = TypeVar("Result")
 
 _STEPS = struct.Struct("<Q")  # leads a snapshot, as the unit's time is not its own to keep
-_ASKS_TO_END = 1  # the place of `terminateSimulation` among the results of FMI 3's step
+_NEARLY = 0.999  # of a round, so that rounding lets no whole one pass
 _MESSAGES = 10  # the last ones of a call that fails are shown
 
 
@@ -111,23 +113,49 @@ class _Instance:
         given = self._variables.inputs(inputs)
         if not self._is_initialized:
             self._initialize(given)
-        write(self.unit, given)
-        flags = self.unit.doStep(self._steps * self._round_s, self._round_s)
-        if not self._is_fmi2 and flags[_ASKS_TO_END]:
+        self._writer.write(given)
+        if self._is_fmi2:
+            self.unit.doStep(self._steps * self._round_s, self._round_s)
+        elif refusal := self._step_fmi3(self._steps * self._round_s):
             self.terminate()
-            raise SimulatorError("the FMU has asked to end the simulation")
+            raise SimulatorError(refusal)
         self._steps += 1
         return self._variables.outputs(self.unit)
 
+    def _step_fmi3(self, now_s: float) -> str | None:
+        """To the round's end. Returns why its outputs cannot stand for that round, if they cannot.
+
+        A time that comes with a warning is not used: PythonFMU3 gives the step's start then.
+        """
+        step_s, end_s = self._round_s, now_s + self._round_s
+        while True:
+            asks_to_end, is_early, reached = c_bool(), c_bool(), c_double(end_s)
+            results = map(byref, (c_bool(), asks_to_end, is_early, reached))
+            status = self.unit.fmi3DoStep(self.unit.component, now_s, step_s, True, *results)
+            if asks_to_end:
+                return "the FMU has asked to end the simulation"
+            if not is_early or reached.value >= end_s or math.isclose(reached.value, end_s):
+                break
+            if not reached.value > now_s:
+                return f"the FMU has returned early, and is stuck at {now_s:g} s"
+            now_s, step_s = reached.value, end_s - reached.value
+        if status != fmi2Warning and not abs(reached.value - end_s) < _NEARLY * self._round_s:
+            return (
+                f"the FMU is at {reached.value:g} s after a step to {end_s:g} s, so it has no "
+                "values of this round. Its internal step must be no longer than round_ms"
+            )
+        return None
+
     def _initialize(self, given: Values) -> None:
         """It has its first inputs by then, so that it can start at rest."""
-        unit = self.unit
+        unit, variables = self.unit, self._variables
+        self._writer = Writer(unit, {*variables.start_values, *variables.other_inputs, *given})
         if self._is_fmi2:
             unit.setupExperiment(startTime=0.0)
-        write(unit, self._variables.start_values)
+        self._writer.write(variables.start_values)
         unit.enterInitializationMode()
-        write(unit, self._variables.other_inputs)
-        write(unit, given)
+        self._writer.write(variables.other_inputs)
+        self._writer.write(given)
         unit.exitInitializationMode()
         self._is_initialized = True
         if self._earlier:

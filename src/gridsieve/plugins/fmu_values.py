@@ -46,13 +46,23 @@ def read(unit: Any, slots: list[Slot]) -> list[Any]:
     return [found[slot] for slot in slots]
 
 
-def write(unit: Any, values: Values) -> None:
-    """The other elements of an array keep their values."""
-    for kind, sizes in _sizes(values).items():
-        whole = _elements(kind, sizes)
-        others = [slot for slot in whole if slot not in values]
-        known = values | dict(zip(others, read(unit, others), strict=True))
-        getattr(unit, f"set{kind}")(list(sizes), [known[slot] for slot in whole])
+class Writer:
+    """The other elements of an array keep their values.
+
+    Those are read before anything is set, as FMI allows no read between a write and a step.
+    """
+
+    def __init__(self, unit: Any, slots: set[Slot]) -> None:
+        self._unit = unit
+        whole = (_elements(kind, sizes) for kind, sizes in _sizes(slots).items())
+        arrays = [slot for elements in whole for slot in elements if slot.size > 1]
+        self._known: Values = dict(zip(arrays, read(unit, arrays), strict=True))
+
+    def write(self, values: Values) -> None:
+        self._known |= values
+        for kind, sizes in _sizes(values).items():
+            whole = [self._known[slot] for slot in _elements(kind, sizes)]
+            getattr(self._unit, f"set{kind}")(list(sizes), whole)
 
 
 def _sizes(slots: Iterable[Slot]) -> dict[str, dict[int, int]]:
