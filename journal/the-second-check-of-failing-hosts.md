@@ -106,8 +106,8 @@ Two without an answer need 1,000 controllers. The third needs thinning to leave 
 | ssh, with S3 | The other hosts got none of the `AWS_` variables, not even the endpoint. Hosts on loopback inherit them, which hid it. | Mended |
 | NFS, by Linux's client | Opening each folder revalidates it, and the use of `link` is right. But a host that looked for the store before it was made would miss it for up to a minute. | Mended, and not run |
 | Slurm 22.05 | Nothing requeued the manual's job at its time limit. One dead node ended it, `srun` got one core a task, and its status is the highest of all hosts. | The scripts are changed, and not run |
-| FMI 3 | A step's `lastSuccessfulTime` was ignored, and part of an array could be read after a write. | Open |
-| Gymnasium, PettingZoo | Their own checkers pass. Copies without a seed played the same episodes, `render_mode` was missing, and nothing could be pickled. | A known issue |
+| FMI 3 | A step's `lastSuccessfulTime` was ignored, and part of an array could be read after a write. | [Mended](fmi-3.md) |
+| Gymnasium, PettingZoo | Their own checkers pass. Copies without a seed played the same episodes, `render_mode` was missing, and nothing could be pickled. | Mended |
 
 ## Tests that were changed after they failed
 

@@ -1,6 +1,7 @@
 """A virtual run that is taken a round at a time, with agents."""
 
 import os
+import pickle
 import sys
 
 import gymnasium.utils.env_checker
@@ -138,3 +139,20 @@ def test_so_do_pettingzoos():
 
     parallel_api_test(made(), num_cycles=60)
     parallel_seed_test(made, num_cycles=60)
+    given = ParallelGrid(SHORT, ["isle/3"], render_mode=None)
+    copy = pickle.loads(pickle.dumps(given))
+    assert copy.render_mode is None and copy.render() is None
+    assert (given.reset()[0]["isle/3"] != copy.reset()[0]["isle/3"]).any()
+
+
+def test_copies_play_the_same_episodes_only_after_the_same_seed():
+    given = gymnasium.make(
+        gymnasium.envs.registration.EnvSpec("Grid-v0", Grid),
+        scenario=SHORT,
+        agent="isle/3",
+        render_mode=None,
+    ).unwrapped
+    copies = given, pickle.loads(pickle.dumps(given))
+    for seed, are_alike in (None, False), (5, True), (None, True):
+        one, other = (tuple(copy.reset(seed=seed)[0]) for copy in copies)
+        assert (one == other) == are_alike

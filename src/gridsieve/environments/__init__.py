@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 from gymnasium import Env, spaces
+from gymnasium.utils import EzPickle
 from numpy.typing import NDArray
 
 from gridsieve import api
@@ -25,14 +26,24 @@ def harm(simulation: Simulation[api.Run], agent: str) -> float:
     return error if simulation.roles[agent] == "liar" else -error
 
 
-class Episodes:
+def _given_or_drawn(seed: int | None, seeds: np.random.Generator) -> int:
+    return int(seeds.integers(1 << 31)) if seed is None else seed
+
+
+class Episodes(EzPickle):
     """Runs of one scenario, each with the seed that ``reset`` is given, in PettingZoo's terms."""
 
     def __init__(
-        self, scenario: api.Source, agents: Sequence[str] | Mapping[str, str], reward: Reward = harm
+        self,
+        scenario: api.Source,
+        agents: Sequence[str] | Mapping[str, str],
+        reward: Reward = harm,
+        render_mode: str | None = None,
     ) -> None:
+        super().__init__(scenario, agents, reward, render_mode)
+        self.render_mode = render_mode
         self._scenario, self._agents, self._reward = api.resolve(scenario), agents, reward
-        self._seeds = np.random.default_rng(self._scenario.seed)
+        self._seeds: np.random.Generator | None = None  # until a reset, so no fork shares it
         self.simulation = api.start(self._scenario, agents=agents)
         self.possible_agents, self.agents = list(self.simulation.roles), list[str]()
         self.observation_spaces, self.action_spaces = {}, {}
@@ -56,10 +67,11 @@ class Episodes:
         self, seed: int | None = None, options: dict[str, Any] | None = None
     ) -> tuple[dict[str, Numbers], dict[str, dict[str, Any]]]:
         """Its first round passes without any action."""
-        self._seeds = self._seeds if seed is None else np.random.default_rng(seed)
-        drawn = int(self._seeds.integers(1 << 31)) if seed is None else seed
+        if seed is not None or self._seeds is None:
+            self._seeds = np.random.default_rng(seed)
+        scenario = api.resolve(self._scenario, seed=_given_or_drawn(seed, self._seeds))
         self.simulation.discard()
-        self.simulation = api.start(api.resolve(self._scenario, seed=drawn), agents=self._agents)
+        self.simulation = api.start(scenario, agents=self._agents)
         self.agents = self.possible_agents.copy()
         return self._observed(self.simulation.step()), {agent: {} for agent in self.agents}
 
@@ -71,6 +83,9 @@ class Episodes:
         self.agents = [] if simulation.is_over else agents
         ended = dict.fromkeys(agents, False), dict.fromkeys(agents, simulation.is_over)
         return observed, rewards, *ended, {agent: {} for agent in agents}
+
+    def render(self) -> None:
+        """There is no picture. A finished run has its report."""
 
     def close(self) -> None:
         self.simulation.discard()
@@ -96,12 +111,19 @@ class Episodes:
         return found
 
 
-class Grid(Env[Numbers, Numbers]):
+class Grid(Env[Numbers, Numbers], EzPickle):
     """The same for one agent."""
 
     def __init__(
-        self, scenario: api.Source, agent: str, role: str = "liar", reward: Reward = harm
+        self,
+        scenario: api.Source,
+        agent: str,
+        role: str = "liar",
+        reward: Reward = harm,
+        render_mode: str | None = None,
     ) -> None:
+        EzPickle.__init__(self, scenario, agent, role, reward, render_mode)
+        self.render_mode = render_mode
         self.episodes, self._agent = Episodes(scenario, {agent: role}, reward), agent
         self.observation_space = self.episodes.observation_space(agent)
         self.action_space = self.episodes.action_space(agent)
@@ -110,12 +132,15 @@ class Grid(Env[Numbers, Numbers]):
         self, *, seed: int | None = None, options: dict[str, Any] | None = None
     ) -> tuple[Numbers, dict[str, Any]]:
         super().reset(seed=seed)
-        return self.episodes.reset(seed)[0][self._agent], {}
+        return self.episodes.reset(_given_or_drawn(seed, self.np_random))[0][self._agent], {}
 
     def step(self, action: Numbers) -> tuple[Numbers, float, bool, bool, dict[str, Any]]:
         parts = self.episodes.step({self._agent: action})
         observed, reward, terminated, truncated, info = (part[self._agent] for part in parts)
         return observed, reward, terminated, truncated, info
+
+    def render(self) -> None:
+        self.episodes.render()
 
     def close(self) -> None:
         self.episodes.close()
