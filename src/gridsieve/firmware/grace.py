@@ -7,6 +7,7 @@ from typing import Final
 from gridsieve.system import kernel
 
 GRACE_S: Final = 1.0
+LOOK_S: Final = 0.002
 
 
 class Grace:

@@ -1,6 +1,7 @@
 """A user's program that chooses a node's setpoint, by the protocol in docs/firmware.md."""
 
 import errno
+import fcntl
 import math
 import mmap
 import os
@@ -8,6 +9,8 @@ import re
 import select
 import signal
 import subprocess
+import sys
+import termios
 import time
 import weakref
 from contextlib import suppress
@@ -23,7 +26,7 @@ from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.firmware import debugger
-from gridsieve.firmware.grace import GRACE_S, Grace
+from gridsieve.firmware.grace import GRACE_S, LOOK_S, Grace
 from gridsieve.plugins import fixing, view
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
@@ -36,9 +39,8 @@ _LONGEST_ANSWER_BYTES: Final = 256
 _LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
-_ROUND, _OWED, _NEIGHBORS, _PID = range(4)  # the cells of the memory that `Pipes` share
+_ROUND, _OWED, _NEIGHBORS, _PID, _KEEPER_PID = range(5)  # the cells that `Pipes` share
 _PIPE_BYTES: Final = 65536
-_LOOK_S: Final = 0.002
 # The keeper leads the program's process group, and ends all of it once the far end of a pipe
 # closes. So nothing outlives a run that gets SIGKILL, not even what a wrapper script has started.
 # It holds the program's input open unless it is sent a line, so that no crash looks like an end.
@@ -81,13 +83,6 @@ def start(
     return process
 
 
-def settle(programs: "list[Pipes]") -> None:
-    """Let each finish what it does after its last answer, so that a crash in that shows."""
-    waits = [Grace(pipes.pid) for pipes in programs if not pipes.owes()]
-    while waits := [grace for grace in waits if grace.goes_on() and not grace.is_at_rest]:
-        time.sleep(_LOOK_S)
-
-
 def dismiss(programs: "list[Pipes]") -> None:
     """The run is over: close their input, and give them time to write their files and exit."""
     waits = {pipes: Grace(pipes.pid) for pipes in programs if pipes.near_ends}
@@ -98,7 +93,7 @@ def dismiss(programs: "list[Pipes]") -> None:
             if pipes.has_exited() or not grace.goes_on():
                 pipes.close()
                 del waits[pipes]
-        time.sleep(_LOOK_S)
+        time.sleep(LOOK_S)
 
 
 class ProgramAnswer(NamedTuple):
@@ -126,7 +121,7 @@ class Pipes:
         os.set_blocking(self.input, False)
         self._poll = select.poll()
         self._poll.register(self.output, select.POLLIN)
-        self._shared = memoryview(mmap.mmap(-1, 32)).cast("q")  # over a fork too, like the next
+        self._shared = memoryview(mmap.mmap(-1, 40)).cast("q")  # over a fork too, like the next
         self._answer = memoryview(mmap.mmap(-1, _LONGEST_ANSWER_BYTES))  # so far, and then zeros
         self._waited_s, self._looked = 0.0, math.inf
 
@@ -145,18 +140,32 @@ class Pipes:
         with suppress(BrokenPipeError):  # it was never started
             os.write(self._leash, b"\n")
 
-    def note_start(self, pid: int) -> None:
-        self._shared[_PID] = pid
+    def note_start(self, pid: int, keeper: int) -> None:
+        self._shared[_KEEPER_PID], self._shared[_PID] = keeper, pid
         self.close_far_ends()
 
     @property
     def pid(self) -> int:
         return self._shared[_PID]
 
-    def check_alive(self) -> None:
-        """Raise if it has crashed since its last answer."""
+    @property
+    def keeper(self) -> int:
+        return self._shared[_KEEPER_PID]
+
+    def death(self) -> SimulatorError | None:
+        """If it has crashed since its last answer, and its node has not yet reaped it."""
         if (status := kernel.condition(self.pid)[1]) and not self.owes():
-            raise self.failure(children.ending(os.waitstatus_to_exitcode(status)))
+            return self.failure(children.ending(os.waitstatus_to_exitcode(status)))
+        return None
+
+    def has_reader(self) -> bool:
+        """Whether any of its processes still has its input open."""
+        poll = select.poll()
+        poll.register(self.input, select.POLLERR)
+        return not poll.poll(0)
+
+    def unread_bytes(self) -> int:
+        return int.from_bytes(fcntl.ioctl(self.input, termios.FIONREAD, bytes(4)), sys.byteorder)
 
     def has_exited(self) -> bool:
         """And whether all that it started have closed its output, which is discarded."""
@@ -165,6 +174,13 @@ class Pipes:
 
     def send(self, line: bytes) -> None:
         os.write(self.input, line + b"\n")
+
+    def send_blank(self) -> bool:
+        """Its ``timeout_s`` begins. False if nothing is left to read it."""
+        self._waited_s, self._looked = 0.0, time.monotonic()
+        with suppress(BrokenPipeError):
+            return bool(os.write(self.input, b" "))
+        return False
 
     def expect(self, round: int, neighbors: int = 0) -> None:
         """It has been asked about this round, or greeted if that is -1."""
@@ -189,14 +205,17 @@ class Pipes:
             answer = self.parse(line)
             self._shared[_OWED] = False
             return answer
-        looked, self._looked = self._looked, time.monotonic()
-        self._waited_s += min(max(self._looked - looked, 0.0), slice_s)
-        if self._waited_s >= self.program.timeout_s:
+        if self.has_timed_out():
             raise self.failure(
                 f"gave no answer in {self.program.timeout_s:g} s. "
                 "It hangs, or has not flushed a whole line"
             )
         return None
+
+    def has_timed_out(self) -> bool:
+        looked, self._looked = self._looked, time.monotonic()
+        self._waited_s += min(max(self._looked - looked, 0.0), self.program.timeout_s / _SLICES)
+        return self._waited_s >= self.program.timeout_s
 
     def _line(self) -> bytes:
         return bytes(self._answer).rstrip(b"\0")
@@ -258,7 +277,7 @@ class ProgramProcess:
                 cause += ". A script must begin with #! and the path of an installed interpreter"
             raise self._failure(cause) from None
         group.append(self._process)
-        pipes.note_start(self._process.pid)
+        pipes.note_start(self._process.pid, keeper.pid)
         if pipes.is_debugged:
             debugger.await_attached(self._process.pid, site.name)
         self._exchange(-1, _greeting(site, pipes.program))

@@ -69,6 +69,25 @@ def sleeps_in(pid: int, number: int) -> str:
     return ""
 
 
+def may_await(pid: int, number: int, pipe: int) -> bool | None:
+    """Whether a thread sleeps where a write to this pipe of ours may wake it.
+
+    None if the kernel does not say: some never do, and others not in a sleep's first moments.
+    It never says what a thread polls for, and may not say what it reads.
+    """
+    place = sleeps_in(pid, number)
+    if place in ("", "0"):
+        return None if thread(pid, number).state == "S" else False
+    if "pipe_read" not in place:
+        return "poll" in place or "select" in place
+    try:
+        with open(f"/proc/{pid}/task/{number}/syscall") as call:
+            read = os.stat(f"/proc/{pid}/task/{number}/fd/{int(call.read().split()[1], 0)}")
+    except (OSError, IndexError):
+        return thread(pid, number).state == "S"
+    return os.path.samestat(read, os.fstat(pipe))
+
+
 def own_threads(pid: int) -> list[int]:
     with suppress(OSError):
         return list(map(int, os.listdir(f"/proc/{pid}/task")))

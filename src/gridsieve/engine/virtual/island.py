@@ -124,7 +124,7 @@ def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None)
             yield from _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
             if is_over := world.round == world.end or watcher.stopping():
                 world.end_plant()
-                world.check_programs(world.stations)
+                world.check_programs(world.stations, is_over=True)
                 if job.copy:
                     job.copy.require_intact()
         except (SimulatorError, GivenUp) as error:

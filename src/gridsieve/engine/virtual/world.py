@@ -22,7 +22,8 @@ from gridsieve.engine.node.writers import Writer
 from gridsieve.engine.virtual.network import LinkEnds, connect
 from gridsieve.faults import timeline
 from gridsieve.faults.seeds import derive
-from gridsieve.firmware.program import dismiss, settle
+from gridsieve.firmware.last_answer import LastAnswer, failures
+from gridsieve.firmware.program import dismiss
 from gridsieve.plant.grid import Plant
 from gridsieve.plugins import plants
 from gridsieve.records.raw import ROW_SIZE, Notes, RoundLog, plant_row
@@ -125,11 +126,16 @@ class BaseWorld:
         if self._position is not None:
             self._position[0] = 0
 
-    def check_programs(self, stations: list[Station]) -> None:
-        settle([pipes for one in stations if one.node for pipes in one.node.pipes()])
-        for station in stations:
-            if station.node is not None:
-                station.node.check_program()
+    def check_programs(self, stations: list[Station], is_over: bool = False) -> None:
+        """Before their nodes crash, or as the run is over."""
+        answers = [
+            LastAnswer(one.kit.name, pipes, is_dismissed=is_over)
+            for one in stations
+            if one.node
+            for pipes in one.node.pipes()
+        ]
+        for error in failures(answers):
+            raise error
 
     def close(self) -> None:
         """A node and its station refer to each other, so neither would be freed by itself."""

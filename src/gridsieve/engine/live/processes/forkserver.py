@@ -130,11 +130,11 @@ class ForkServer:
             self._reap()
             self._look()
             backgrounds.look(min(clock.position(), float(clock.end)))
-            self._programs.look()
+            orphans_s = self._programs.look()
             self._hasten(set(self._queues))
             if time.monotonic() > accounted + ACCOUNT_S:
                 accounted = self._account()
-            wait_s = self._use_time()
+            wait_s = min(self._use_time(), orphans_s)
             if (due := backgrounds.due()) <= float(clock.end):
                 wait_s = min(wait_s, clock.due(due) - time.monotonic())
             if self._wait([plan.end_gate], wait_s):
@@ -150,8 +150,7 @@ class ForkServer:
         self._rounds.finish(running if self._started else {}, self._clock.period)
         self._await_fmus(running if self._started else {})
         if self._started:
-            self._programs.settle()
-            self._programs.check(self._pids.values())
+            self._programs.settle(list(self._pids.values()))
         for pid in self._living():
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():
@@ -230,7 +229,7 @@ class ForkServer:
             (self._killed if step.action == "kill" else self._paused).add(worker)
             if step.action == "kill":
                 self._spent_s += self._cpu_s(worker)
-                self._programs.check([pid])
+                self._programs.crash(pid)
                 if stand_aside(pid):
                     needed = self._agenda.next_due_of(worker) - LOOK_S
                     self._aside[worker] = min(time.monotonic() + ASIDE_S, needed)
