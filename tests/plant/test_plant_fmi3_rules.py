@@ -16,7 +16,7 @@ from gridsieve.plugins.plant_inputs import stated_inputs
 
 HEADERS = Path(fmpy.__file__).parent / "c-code"
 FIXED = 'causality="parameter" variability="fixed"'
-DESCRIPTION = f"""<fmiModelDescription fmiVersion="3.0" modelName="clock" instantiationToken="clock">
+DESCRIPTION = f"""<fmiModelDescription fmiVersion="3.0" modelName="clock" instantiationToken="a">
 <CoSimulation modelIdentifier="clock" canHandleVariableCommunicationStepSize="true"/>
 <ModelVariables>
   <Float64 name="inputs" valueReference="0" causality="input" start="0 0 0 7">

@@ -15,6 +15,7 @@ from live_rigs import SECRET, Command, hijack, scenario, wait_for
 
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
+from gridsieve.engine.live import operator
 from gridsieve.records import store, tape
 from gridsieve.records.opcodes import OLD_SAMPLE
 from gridsieve.records.tape import operation
@@ -399,6 +400,96 @@ def test_and_without_what_a_crash_in_those_rounds_took(start, write, tmp_path):
     again = replayed(killed.out)
     ((_, first, until),) = again.lost_rounds
     assert first < 125 < until and again.first_difference is None
+
+
+# In the last segment that is logged, the launcher stalls between taking the notes and the tapes.
+TAPES_RUN_AHEAD = """
+import time
+from gridsieve.engine.live.outbox import Outbox
+from gridsieve.engine.live.recorder import Recorder
+logged = [0]
+def take(self, spool, take=Recorder.take):
+    take(self, spool)
+    time.sleep(0.2)
+    self._next.tapes += spool.take_tapes()
+def put(self, cell, piece, put=Outbox.put):
+    if logged[-1] < 15:
+        logged.append(piece.reports[0].rounds)
+        put(self, cell, piece)
+Recorder.take, Outbox.put = take, put
+"""
+
+
+def test_a_lie_whose_round_was_lost_is_no_difference_though_its_twin_arrives(start, write, patched):
+    """Some garbage is the same in many rounds, so each arrival of it counts for all of them."""
+    write(scenario(250, {"at": 5, "do": "hijack", "nodes": ["isle-0/2"], "attack": "garbage"}))
+    killed = start("out", "--resume", env=patched(TAPES_RUN_AHEAD))
+    killed.logs(15)
+    file, logged = killed.out / "state/isle-0/0" / store.FILE_NAME, killed.logged()
+    wait_for(lambda: store.last_write(file.read_bytes())[0] > logged + 10)
+    killed.kill()
+    start("out", "--resume").ends(0, 1, 3)
+    again = replayed(killed.out)
+    assert again.lost_rounds and again.first_difference is None
+
+
+# A start's next crash kills it just before it renames the draft of its damaged store.
+STALLS_ONCE = """
+import os, time
+def replace(source, target, replace=os.replace):
+    if str(source).endswith(".crashed") and not os.path.exists({once!r}):
+        os.mkdir({once!r})
+        time.sleep(1000)
+    replace(source, target)
+os.replace = replace
+"""
+
+
+def test_damage_that_is_on_the_tape_is_done_though_its_start_is_killed(
+    start, write, patched, tmp_path
+):
+    crash, once = {"do": "crash", "nodes": ["isle-0/1"]}, tmp_path / "stalled"
+    write(scenario(50_000, crash | {"at": 70, "until": 75, "disk": "empty"}))
+    run = start("out", env=patched(STALLS_ONCE.format(once=str(once))))
+    wait_for(once.exists)
+    run.logs(operator.inject(run.out, crash | {"for": 5}).event.until + 30)
+    operator.stop(run.out)
+    run.ends(0, 1, 3)
+    assert replayed(run.out).first_difference is None
+
+
+# Its controllers run some more rounds, which reach no log.
+DIES_UNLOGGED = """
+import os, time
+from gridsieve.engine.live.recorder import Recorder
+def cut(self, rounds, cut=Recorder.cut):
+    if rounds >= 30:
+        time.sleep(1)
+        os.killpg(0, 9)
+    return cut(self, rounds)
+Recorder.cut = cut
+"""
+
+
+class RowsDiffer(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RowsDiffer, reason="no tape has what it sent at last")
+def test_a_run_replays_though_a_helper_was_lost_with_its_last_rounds(
+    part, write, patched, tmp_path
+):
+    write(scenario(50_000))
+    options = "--spread", "--store", tmp_path / "store"
+    owner, helper = part(0, 2, *options), part(1, 2, *options, env=patched(DIES_UNLOGGED))
+    helper.process.wait(120)
+    owner.logs(120)
+    owner.kill()
+    Command(tmp_path, "got", *options[1:], verb=["gather"]).process.wait(120)
+    if not (again := replayed(tmp_path / "got")).lost_rounds:
+        pytest.fail("no round was lost")
+    if again.first_difference:
+        raise RowsDiffer(again)
 
 
 DIES_AT_ITS_END = """

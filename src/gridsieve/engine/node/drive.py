@@ -128,7 +128,8 @@ class Drive:
     ) -> None:
         """Each ``crash`` of a real drive in one rename, just after ``note``.
 
-        The next crash may kill the caller at any moment, and should find both done or neither.
+        The next crash may kill the caller at any moment. It leaves both done, neither, or a draft
+        for ``finish_crash``.
         """
         lossy = [(disk, seed) for disk, seed in disks if disk != "keep"]
         image = before = self.file.read() if lossy else b""
@@ -143,6 +144,12 @@ class Drive:
         source, target = os.fspath(draft), os.fspath(self.file.path)
         note()
         os.replace(source, target)
+
+    def finish_crash(self, draft: Path, was_noted: bool) -> None:
+        if was_noted and isinstance(self.file, RealFile):
+            draft.replace(self.file.path)
+        else:
+            draft.unlink()
 
     def _left(self, image: bytes, disk: str, seed: int) -> bytes:
         if disk == "unsynced":

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from gridsieve.engine.replay.original import IslandTable, Original, places
 from gridsieve.engine.replay.survey import Survey
 from gridsieve.records.info import Difference
+from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, OLDEST_LIE_ROUNDS
 from gridsieve.runfolder import series, tables
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.model import Island, Scenario
@@ -36,22 +37,26 @@ def first_difference(
     """Of the island with this ``place`` in the replay.
 
     Rounds that the live run has thinned are not compared, nor the notes of a round that was cut
-    short before its row.
+    short before its row. An arrival matches its liar's note with the first of its receiver's that
+    has the same bytes, so it is not compared if such a round may have come between.
     """
     island, number = scenario.islands[place], survey.number
     then = {one: IslandTable(original.folder, one, number, island.name) for one in _TABLES}
     now = {one: IslandTable(folder, one, place, island.name) for one in _TABLES}
     numbers = event_numbers(scenario)[place], survey.kept_events
     events, block = dict(zip(*numbers, strict=True)), series.block_rounds(island)
+    ran = _cells(None, "node", island)
     for first in range(0, end, block):
         stop = min(first + block, end)
         live = {table: then[table].before(stop) for table in _TABLES}
-        ran = _cells(live["rounds"], "node", island)
+        recent = ran[ran >= (first - OLDEST_LIE_ROUNDS) * (island.size + 1)]
+        ran = np.append(recent, _cells(live["rounds"], "node", island))
         found: list[Difference] = []
         for table in _TABLES:
             pair = live[table], _renumbered(now[table].before(stop), events)
             kept = (
-                _comparable(table, rows, ran, original.thinned(number), island) for rows in pair
+                _comparable(table, rows, ran, original.thinned(number), survey.lost, island)
+                for rows in pair
             )
             found += _differences(table, *kept)
         if found:
@@ -59,11 +64,13 @@ def first_difference(
     return None
 
 
-def _cells(rows: pa.Table | None, column: str, island: Island) -> NDArray[np.int64]:
+def _cells(
+    rows: pa.Table | None, column: str, island: Island, when: str = "round"
+) -> NDArray[np.int64]:
     """One number for each row's round and node."""
     if rows is None:
         return np.empty(0, np.int64)
-    cells: NDArray[np.int64] = rows["round"].to_numpy() * (island.size + 1)
+    cells: NDArray[np.int64] = rows[when].to_numpy() * (island.size + 1)
     return cells + places(rows[column], island)
 
 
@@ -79,6 +86,7 @@ def _comparable(
     rows: pa.Table | None,
     ran: NDArray[np.int64],
     thinned: list[series.Span],
+    lost: list[series.Span],
     island: Island,
 ) -> pa.Table | None:
     if rows is None:
@@ -86,6 +94,11 @@ def _comparable(
     kept = np.searchsorted(np.ravel(thinned), rows["round"].to_numpy(), "right") % 2 == 0
     if table in _NOTED_BY:
         kept &= np.isin(_cells(rows, _NOTED_BY[table], island), ran)
+    if table == "arrivals":
+        kept &= np.isin(_cells(rows, "node", island, "sent"), ran)
+        sent, came = rows["sent"].to_numpy() - CLOCK_SKEW_ROUNDS, rows["round"].to_numpy()
+        for first, until in lost:
+            kept &= (came < first) | (sent >= until)
     return rows.filter(tables.truths(kept))
 
 
