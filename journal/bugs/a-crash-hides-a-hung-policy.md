@@ -29,6 +29,8 @@ Between 1 and 10 rounds the choice is between two errors: a policy may take that
 - In strict time, a hang of up to 20 rounds passed. A kill or a host's failure was dated up to 10 rounds back, to its node's last row, and the rest of the gap got the usual 10. A gap of over 10 rounds now moves no failure back. The test is `test_a_kill_takes_no_rounds_off_a_hang_in_strict_time`: 14 rounds gave status 0.
 - `Unfinished` waited for the log's next segment, up to 0.25 s, and a host that failed meanwhile took it along. It now ends a segment as soon as the launcher sees it, which looks every 50 ms. The test is `test_word_of_a_hang_leaves_its_host_at_once`. A host whose launcher stalls before it dies still [loses its last moments](rows-die-with-a-host-and-the-run-holds.md).
 
+**The verdict's note at first named only a node that was gone for good.** In strict time a `crash` with a restart hides such a hang just as well, and that run was `held` in silence. The note now names those crashes too.
+
 **Not built:**
 
 - Blaming whoever is inside a round at the signal, or has been for over a round. That blames sound policies.

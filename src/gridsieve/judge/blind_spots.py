@@ -29,10 +29,7 @@ _ROUNDED = (
     "On {margin.island}, {promise} came so near its limit that the records' rounding decides it: "
     "{margin.clause}, in round {margin.round}."
 )
-_HANG = (
-    "{} was gone for good from round {}. A hang of its {} in the {} rounds before that would "
-    "have left no trace."
-)
+_HANG = "{} {} round {}. A hang of its {} in the {} rounds before that would have left no trace."
 
 
 class BlindSpots:
@@ -85,12 +82,18 @@ class BlindSpots:
             code, sudden = "program", timeline.away[-1] & np.isin(names, programmed)
         else:  # where time waits, so does an event
             code, sudden = "policy", timeline.away[-1] if case.run.waited else ~running[-1]
-        gone = np.flatnonzero(sudden & running.any(axis=0))
-        if not len(gone):
+        ends = {
+            names[at]: ("was gone for good from", timeline.ends[np.flatnonzero(running[:, at])[-1]])
+            for at in np.flatnonzero(sudden & running.any(axis=0))
+        }
+        for hit in case.hits if code == "policy" and not case.run.waited else ():
+            if hit.event.do == "crash" and 0 < hit.start < case.rounds:
+                ends.setdefault(hit.node, ("crashed in", hit.start))
+        if not ends:
             return []
-        since = timeline.ends[np.flatnonzero(running[:, gone[0]])[-1]]
-        others = f" The same goes for {len(gone) - 1} more there." if len(gone) > 1 else ""
-        return [_HANG.format(names[gone[0]], since, code, TIMELY) + others]
+        (node, end), *more = ends.items()
+        others = f" The same goes for {len(more)} more there." if more else ""
+        return [_HANG.format(node, *end, code, TIMELY) + others]
 
 
 def dropped_lies(scenario: Scenario, run: RunInfo, liars: list[Liar]) -> list[str]:

@@ -127,3 +127,13 @@ def test_the_verdict_says_that_a_policy_may_have_hung_as_its_node_was_lost(
     done.ends(3 if lost == "host" else 0)  # its island has rounds left
     assert not done.manifest["hangs"]
     assert any("A hang of its policy" in note for note in done.summary["notes"])
+
+
+@pytest.mark.parametrize("code", ["pass", "time.sleep(1000)"])
+def test_and_before_a_crash_that_it_comes_back_from(start, write, tmp_path, code):
+    """In strict time the crash waits for no round, and the next life knows nothing of the last."""
+    crash = {"at": 36, "until": 40, "do": "crash", "nodes": [A]}
+    write(scenario(45, crash).replace("round_ms = 20", "round_ms = 80"))
+    run = start("out", "--slowdown", 1, *policy(tmp_path / "mine.py", A, 34, code))
+    run.ends(0)
+    assert any(f"{A} crashed in round" in note for note in run.summary["notes"])
