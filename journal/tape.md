@@ -86,8 +86,9 @@ The plan was to delete the matching of fingerprints once deliveries were on the 
 | `departures` and `receipts` | What left a sender. The tape has only what came, and a loss is the difference. It also has no datagram's size, by which a link that drops large ones is found, and no count of a socket's drops. |
 | `blackholes` | The same. It must also go on where a budget has ended the tape, and on a rig, which has none. |
 | `arrivals` | Which datagrams were lies, and which a policy was shown. Virtual runs need it too, and they have no tape. |
+| `measured`, `witness` and `hits` | Why rounds are missing, and when a signal came. The tape shows the same gaps as the rows, and no cause. A replay takes these from the live folder. |
 
-The logs of older formats need the last two as they are, so they would only move. To put the departures on the tape would add a byte for each link and round to its 2 for each controller. None of this was built.
+The logs of older formats need `blackholes` and `arrivals` as they are, so they would only move. To put the departures on the tape would add a byte for each link and round to its 2 for each controller. None of this was built.
 
 ## Shrinking a live run
 
@@ -136,3 +137,14 @@ What is also left is a helper of `--spread` that fails: its neighbors heard roun
 A replay follows each takeover and resume. A host that goes on from its own disk after a kill has lost the end of its tape, and the replay takes what was stored in those rounds from the log. With `--spread`, rows can differ after a helper has failed, as other hosts had heard its last rounds.
 
 If the run never ended, `gather` takes the seed from a host's folder, or derives it from the secret. With neither, the replay has `other keys`, and its rows can differ under `garbage` and after any isolation.
+
+## Two last differences
+
+**One more row of `arrivals`** showed once in about 300 replays, in a run with `garbage` that went on after a gap. I first guessed that a receiver's row had reached the log without its liar's note, but the launcher takes all notes after all rows.
+The cause is that some garbage has the same bytes in every round, and an arrival is the first receipt with a lie's bytes. The tape is taken last, so it can have rounds that the log lacks. The replay plays those, and their lies and receipts then match those of other rounds.
+A launcher that stalls before it takes the tapes showed it in each of four runs. Leaving out the lies of such rounds was not enough, as a receipt in them also takes an earlier lie's match away.
+The replay cannot know which of those notes the live run has. So an arrival is not compared if lost rounds lie between its lie and itself, or if its liar's round has no row.
+
+**A start that was killed between taping its damage and doing it** [is mended](bugs/a-start-that-was-killed-left-damage-that-no-tape-had.md).
+
+**A helper's lost rounds stay open.** Its neighbors and its plant acted on datagrams and setpoints whose inputs no log has. Only their bytes could stand in, and the tape has no place for those. The expected failure is `test_a_run_replays_though_a_helper_was_lost_with_its_last_rounds`.

@@ -9,3 +9,5 @@
 | Put the damaged image on the tape | Not built. A replay of changed code would get the old code's store. |
 | Keep the old image and the ring's count beside the store, and undo an untaped damage | Not built. It is exact, but a stale file could roll a store back in a later epoch. |
 | **Write a draft, then the `Boot`, then rename** | Chosen. Only a kill between the last two, which are consecutive calls, still parts the tape from the disk. |
+
+**That last window is closed too.** The draft is named after the length of the node's tape. If the next start finds one, and the tape has grown since, the `Boot` got there, so it does the rename. Otherwise it deletes the draft, and so does the first start of an epoch. The test is `test_damage_that_is_on_the_tape_is_done_though_its_start_is_killed`.

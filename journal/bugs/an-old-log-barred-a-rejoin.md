@@ -25,4 +25,4 @@ A model found that a rejoin was refused if a plug-in generates a module only whe
 If a trial load generates a module, the trial is now made again, and only what that generates too is output. This costs one more load.
 The test is `test_one_that_it_generates_only_once_is_in_the_first_mark_too`. Such a module must be the same on all hosts, so it must hold no time stamp.
 
-That is **open**: hosts that each generate it with a stamp refuse each other. Once it is there, it looks just like a module that the user wrote, and to leave those out would let two versions give one verdict. The xfail is `test_hosts_that_each_generate_it_once_with_a_stamp_have_the_same_mark`.
+Hosts that each generate it with a stamp no longer refuse each other. But once it is there, it looks just like a module that the user wrote, and to leave those out would let two versions give one verdict. So hosts of which only some have it yet are still refused. That is **open**, and the xfail of that is `test_a_module_may_have_been_generated_on_only_one_host`.

@@ -330,6 +330,13 @@ def test_the_example_is_safe_after_a_deep_drop_of_the_load(tmp_path):
     assert verdict.promises["safe"] == "held"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest estimates lag their shares")
+def test_the_example_isolates_nobody_when_the_load_is_gone(tmp_path):
+    drop = {"at": 250, "do": "load", "island": "isle", "scale": 0}
+    verdict = example(tmp_path, event=[drop], rounds=400, **{"island.0.load": 0.8}).verdict
+    assert verdict.false_isolations == 0
+
+
 def test_the_example_isolates_one_that_lies_from_its_repair_on(tmp_path):
     fault = {"at": 250, "until": 300, "do": "sensor", "sensor": "current", "fault": "bias"}
     events = [fault | {"size": 0.2, "nodes": ["isle/2"]}, LIAR | {"at": 300}]

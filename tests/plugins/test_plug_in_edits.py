@@ -133,6 +133,36 @@ def test_an_edit_of_data_that_native_code_reads_leaves_no_verdict(shell, engine)
     assert "data has changed since" in shell(*RUN, *CRASH, *MINE, *given, expect=3).stderr
 
 
+READS_BY_ITSELF = (
+    "cat data >> seen; read _; echo ready; "
+    "while read round _ now _; do "
+    "[ $round = 5 ] && sed -i s,one,two, data; echo $round $now; done"
+)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names it")
+@pytest.mark.parametrize(
+    "given",
+    [
+        MINE,
+        (
+            "--set",
+            f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(READS_BY_ITSELF)}]}}]",
+        ),
+    ],
+    ids=["native code", "a program"],
+)
+def test_also_if_nothing_names_that_data(shell, given):
+    """Without a sandbox, the run cannot tell it from a file that nobody has read."""
+    write(shell, value=NATIVE)
+    with shell.start(*RUN, *CRASH, *given, "--engine", "virtual") as run:
+        said = run.communicate()[1]
+    seen = (shell.folder / "seen").read_text()
+    assert "one" in seen, said
+    if "two" in seen and "data has changed since" not in said:
+        pytest.fail("the run has mixed two versions")
+
+
 def test_and_ends_a_sweep_without_that_run(shell):
     write(shell, value=NATIVE)
     said = shell(*SWEEP, *MINE, "--set", 'files=["data"]', "--seeds", 3, expect=3).stderr

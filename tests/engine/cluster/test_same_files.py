@@ -177,6 +177,23 @@ def test_hosts_compare_modules_that_no_import_statement_names(
         assert ("gains" in host.text) == bool(status)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one takes it for the user's code")
+def test_a_module_may_have_been_generated_on_only_one_host(part, write, tmp_path):
+    write(scenario(40))
+    generates = "os.path.exists('gains.py') or open('gains.py', 'w').write('X = 1'); import gains"
+    for home in (homes := [tmp_path / "first", tmp_path / "second"]):
+        home.mkdir()
+        here = "import os; os.chdir(os.path.dirname(__file__))"
+        (home / "mine.py").write_text(here + IMPORTER.format(generates, ""))
+    (homes[0] / "gains.py").write_text("X = 1")
+    hosts = [
+        part(index, 2, "--spread", "--policy", f"{home}/mine.py:Mine")
+        for index, home in enumerate(homes)
+    ]
+    wait_for(lambda: any(host.process.poll() is not None for host in hosts))
+    assert not any("another version" in host.text for host in hosts), [one.text for one in hosts]
+
+
 LOGGER = """
 from gridsieve.control.screened import Screened
 
