@@ -130,7 +130,7 @@ class _Instance:
         step_s, end_s = self._round_s, now_s + self._round_s
         while True:
             asks_to_end, is_early, reached = c_bool(), c_bool(), c_double(end_s)
-            results = map(byref, (c_bool(), asks_to_end, is_early, reached))
+            results = byref(c_bool()), byref(asks_to_end), byref(is_early), byref(reached)
             status = self.unit.fmi3DoStep(self.unit.component, now_s, step_s, True, *results)
             if asks_to_end:
                 return "the FMU has asked to end the simulation"
