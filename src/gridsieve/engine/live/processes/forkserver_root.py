@@ -63,6 +63,7 @@ def _start(launcher: int, planned: int, gate: int) -> None:
     plan.key_tables.lend()
     footprint.gather_code()
     gc.freeze()
+    gc.collect()  # empties the free lists, or each fork would copy their pages to do so
     parent = os.getpid()
     kernel.adopt_orphans()
     servers = set()
