@@ -54,7 +54,8 @@ class Startup:
         self._costs: Costs | None = None  # until its advice has been given
 
     def spawn(self, configs: Configs, orders: list[Order]) -> ProcessGroup:
-        self._group = ProcessGroup(self._part, configs, self._sockets, orders, not self._first)
+        warm_up = 0 if self._first else COLD_ROUNDS if self._part.waits else WARM_UP_ROUNDS
+        self._group = ProcessGroup(self._part, configs, self._sockets, orders, warm_up)
         self._exits.callback(self._group.close)
         return self._group
 
@@ -64,10 +65,10 @@ class Startup:
             return self._call_roll(WARM)
         part, scenario, cores = self._part, self._part.scenario, cgroups.cores()
         self._call_roll(FORKED)
-        idle, counts = limits.idle_cores(), part.layout.workers
+        counts = part.layout.workers
         workers = counts[part.host] if part.networked else sum(counts)  # loopback is one machine
         period = pacing.warm_up_round_s(workers, cores, part.networked and not part.waits)
-        crowded = idle < cores - _BUSY_PROGRAM_CORES
+        crowded = not part.waits and limits.idle_cores() < cores - _BUSY_PROGRAM_CORES
         self._group.warm_up(time.monotonic() + LEAD_S + period, period, crowded)
         busy_s = 0.0 if part.alone or part.waits else self._busy_s()
         self._call_roll(WARM)

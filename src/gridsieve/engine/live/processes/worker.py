@@ -1,7 +1,8 @@
 """What all forked processes do: read its config, answer the roll call, warm up, run.
 
 The warm-up is a few rounds with throwaway controllers, plants and keys. It takes the page faults
-that follow a fork before round 0 and not in it, and it measures what a round costs.
+that follow a fork before round 0 and not in it. For strict time it goes on, and measures what a
+round costs.
 """
 
 import select
@@ -63,7 +64,7 @@ class Shared(NamedTuple):
     orders: int
     warm_up_gate: int  # even without a warm-up it opens, once the key tables are filled
     start_gate: int
-    warm_up: bool  # a host that rejoins has none
+    warm_up: int  # rounds; a host that rejoins has none
     observers: list[Area]  # by worker, and then by fork server
     folder: Path
     address: str  # of a run's only host
@@ -125,7 +126,7 @@ def play_warm_up(
     pages.set(worker, STAGE, FORKED)
     wait_for(shared.warm_up_gate)
     costs: dict[int, float] = {}
-    for round in range(WARM_UP_ROUNDS):
+    for round in range(shared.warm_up):
         before = time.process_time()
         if play(round, round + 1):
             costs[round] = time.process_time() - before
