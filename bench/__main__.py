@@ -10,7 +10,7 @@ from pathlib import Path
 
 import click
 
-from bench import commands, live, memory, processes, siege, virtual
+from bench import commands, live, memory, policies, processes, siege, stalls, virtual
 from bench.sheet import Sheet
 from bench.trial import OWN_COMMAND, Bench
 
@@ -24,8 +24,11 @@ SECTIONS: dict[str, Callable[[Bench], None]] = {
     "killed": siege.killed,
     "reinstated": siege.reinstated,
     "surge": siege.surge,
+    "dense": siege.dense,
     "no-root": siege.no_root,
     "fleet": siege.fleet,
+    "policy": policies.empty,
+    "spread": stalls.spread,
     "size": memory.size,
     "virtual": virtual.cost,
     "islands": virtual.islands,
@@ -46,6 +49,7 @@ LISTING = "\b\n" + "\n".join(f"{name:10} {run.__doc__}" for name, run in SECTION
 @click.option("--rounds", type=click.IntRange(500), default=2000, help="In a run.")
 @click.option("--minutes", type=click.FloatRange(1), default=60.0, help=f"Of the {ONCE} run.")
 @click.option("--varied", is_flag=True, help="Vary the islands' sizes in squall, surge and fleet.")
+@click.option("--cores", type=click.IntRange(1), help="Instead of its own, for calm to no-root.")
 @click.option("--keep", type=click.Path(path_type=Path), help="A folder for the runs that fail.")
 @click.option(
     "--command",
@@ -62,6 +66,7 @@ def main(
     rounds: int,
     minutes: float,
     varied: bool,
+    cores: int | None,
     keep: Path | None,
     versions: tuple[Path, ...],
 ) -> None:
@@ -77,7 +82,16 @@ def main(
             click.echo(f"{name}, seed {own}", err=True)
             with tempfile.TemporaryDirectory(prefix="gridsieve-bench-") as scratch:
                 bench = Bench(
-                    sheet, Path(scratch), own, controllers, rounds, minutes, keep, command, varied
+                    sheet,
+                    Path(scratch),
+                    own,
+                    controllers,
+                    rounds,
+                    minutes,
+                    keep,
+                    command,
+                    varied,
+                    cores,
                 )
                 try:
                     SECTIONS[name](bench)

@@ -59,8 +59,11 @@ def resting(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
 
 
 def restless(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
+    return swaying(resting(controllers, rounds, seed, uneven=uneven))
+
+
+def swaying(scenario: Table) -> Table:
     """Every other load follows a sine, which is in a different phase in the next island."""
-    scenario = resting(controllers, rounds, seed, uneven=uneven)
     scenario["profile"] = [
         {
             "file": SWAY_FILE,
@@ -76,7 +79,7 @@ def restless(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table
 
 
 def sway(rounds: int) -> str:
-    """The table of ``restless``, with a row for every round."""
+    """The table of ``swaying``, with a row for every round."""
     phases = range(SWAY_PHASES)
     lines = [",".join(["time_s", *(f"phase{phase}" for phase in phases)])]
     for at in range(rounds):

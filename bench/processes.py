@@ -27,11 +27,12 @@ class Finished:
 def run(
     *words: object,
     cores: int | None = None,
+    first_core: int = 0,
     watch: Callable[[int], None] | None = None,
     allowed: tuple[int, ...] = (0,),
 ) -> Finished:
-    """Run a command on the first ``cores``. ``watch`` is given its id while it runs."""
-    mine = sorted(os.sched_getaffinity(0))
+    """Run a command on so many ``cores``. ``watch`` is given its id while it runs."""
+    mine = sorted(os.sched_getaffinity(0))[first_core:]
     command = list(map(str, words))
     pinned = ["taskset", "-c", ",".join(map(str, mine[:cores])), *command]
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as errors:

@@ -40,13 +40,19 @@ def reinstated(bench: Bench) -> None:
 
 
 def surge(bench: Bench) -> None:
-    """Dense islands with swinging loads and costly liars, on 16 cores."""
-    _measure(bench, "surge", _surge(bench), CORES, 2.3)
+    """Dense islands with swinging loads and costly liars, on 12 cores."""
+    scenario = workloads.surge(_share(bench, FEW_CORES), bench.seed, varied=bench.varied)
+    _measure(bench, "surge", scenario, FEW_CORES, 2.3)
+
+
+def dense(bench: Bench) -> None:
+    """Large, dense islands whose loads never rest, all attacked in one round, on 16 cores."""
+    _measure(bench, "dense", workloads.dense(_share(bench, CORES), bench.seed), CORES, None)
 
 
 def no_root(bench: Bench) -> None:
-    """The surge, without the right to raise a priority."""
-    _measure(bench, "no-root", _surge(bench), CORES, 2.3, may_hasten=False)
+    """The squall, without the right to raise a priority."""
+    _measure(bench, "no-root", _squall(bench), FEW_CORES, 2.1, may_hasten=False)
 
 
 def fleet(bench: Bench) -> None:
@@ -71,15 +77,12 @@ def worst_second(folder: Path, controllers: int, rounds: int) -> float:
 
 
 def _share(bench: Bench, cores: int) -> int:
+    cores = bench.cores or cores
     return bench.controllers * min(cores, processes.cores()) // cores
 
 
 def _squall(bench: Bench, **more: bool) -> Table:
     return workloads.squall(_share(bench, FEW_CORES), bench.seed, varied=bench.varied, **more)
-
-
-def _surge(bench: Bench) -> Table:
-    return workloads.surge(_share(bench, CORES), bench.seed, varied=bench.varied)
 
 
 def _measure(
@@ -90,7 +93,7 @@ def _measure(
     floors: float | None,
     may_hasten: bool = True,
 ) -> None:
-    cores, controllers = min(cores, processes.cores()), workloads.size(scenario)
+    cores, controllers = min(bench.cores or cores, processes.cores()), workloads.size(scenario)
     case = f"{name} on {cores} cores"
     run = partial(trial.run, bench, case, scenario, *live.REAL_TIME)
     work = partial(run, cores=cores, may_hasten=may_hasten)
@@ -104,6 +107,9 @@ def _measure(
     add("missed %", done.missed_percent, 0.1)
     worst = worst_second(done.folder, controllers, scenario["rounds"])
     add("missed % in the worst second", worst, 1)
+    started = trial.started_unix(done.folder) or math.nan
+    add("start s", start_s := started - done.run.launched_unix)
+    add("last round to exit s", done.run.seconds - start_s - scenario["rounds"] / ROUNDS_A_SECOND)
     add("exit status (1 broken, 3 inconclusive)", done.verify.status, 0)
     add("false isolations", done.summary["false_isolations"], 0)
     if any(event["do"] == "hijack" for event in scenario["event"]):

@@ -36,6 +36,7 @@ class Bench:
     varied: bool = (
         False  # whether each seed has other sizes of islands, where a workload fixes them
     )
+    cores: int | None = None  # for a siege, whose fleet then keeps its size
 
     def folder(self) -> Path:
         return Path(tempfile.mkdtemp(dir=self.scratch))

@@ -10,7 +10,7 @@ from itertools import cycle
 from typing import NamedTuple
 
 import gridsieve
-from bench.fleets import WEATHER, Table
+from bench.fleets import WEATHER, Table, swaying
 
 SQUALL_AT, SQUALL_ROUNDS = 400, 900
 KILLED_ROUNDS, HIJACKED_ROUNDS = 50, 200
@@ -47,6 +47,7 @@ _SURGE = [
     Kind("farm", 12, 26, {"degree": [3, 5], "wiring": "ring", "load": 0.45}),
     Kind("hut", 6, 40, {"degree": [3, 4], "wiring": "radial", "load": 0.45}),
 ]
+_DENSE_SIZE, _DENSE_KEYS = 50, {"degree": [5, 6], "wiring": "mesh", "load": 0.45}
 _FLEET = [Kind("xs", 8, 17, {}), Kind("s", 16, 26, {}), Kind("m", 32, 6, {}), Kind("l", 64, 4, {})]
 
 
@@ -97,6 +98,15 @@ def surge(controllers: int, seed: int, *, varied: bool) -> Table:
         hut.event(1570, "hijack", count=1, attack="forge", share=0.95),
     ]
     return _scenario(kinds, events, SURGE_ROUNDS, seed)
+
+
+def dense(controllers: int, seed: int) -> Table:
+    """Large islands with many links, whose loads never rest, all attacked in one round."""
+    names = [f"works-{number}" for number in range(max(1, controllers // _DENSE_SIZE))]
+    islands = [{"name": name, "controllers": _DENSE_SIZE} | _DENSE_KEYS for name in names]
+    attack = {"do": "hijack", "island": "*", "count": 2, "attack": "offset", "voltage": -0.04}
+    tables = _scenario([], [{"at": SQUALL_AT} | attack], SQUALL_ROUNDS, seed)
+    return swaying(tables | {"island": islands})
 
 
 def fleet(controllers: int, rounds: int, seed: int, *, varied: bool) -> Table:

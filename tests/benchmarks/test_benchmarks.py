@@ -41,6 +41,15 @@ def test_each_workload_has_its_controllers_and_attacks_every_island(draw, varied
     assert (tables["island"] != draw(1000, seed=5, varied=varied)["island"]) == varied
 
 
+def test_every_island_of_the_dense_fleet_sways_and_is_attacked(tmp_path):
+    bench = trial.Bench(Sheet(), tmp_path, 1, 100, 500, 1.0, None)
+    tables = workloads.dense(100, seed=4)
+    drawn = scenario.load(bench.write(tables))
+    liars = {node for event in drawn.events if event.do == "hijack" for node in event.nodes}
+    assert [len(liars.intersection(island.nodes)) for island in drawn.islands] == [2, 2]
+    assert [one["island"] for one in tables["profile"]] == [one.name for one in drawn.islands]
+
+
 def test_the_squall_can_kill_a_hundred_in_the_round_of_its_attack():
     drawn = scenario.from_dict(workloads.squall(1000, 4, varied=False, killed=True))
     hit = Counter((event.do, event.at) for event in drawn.events for _ in event.nodes)
