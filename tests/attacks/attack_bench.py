@@ -1,5 +1,7 @@
 """One island in memory, with perfect links and disks, and every datagram in view."""
 
+from collections import defaultdict, deque
+
 from gridsieve import commission, plugins, scenario
 from gridsieve.attacks import Malware
 from gridsieve.commission import keying
@@ -27,8 +29,7 @@ def island_with(*events, controllers=6, degree=3, policy="screened", seed=1, f=1
 
 
 class Bench:
-    def __init__(self, setting, rests=False):
-        """Unless it ``rests``, each link carries a datagram in each round, as a user's would."""
+    def __init__(self, setting):
         (island,) = setting.islands
         self.plant = Plant(setting, island)
         policy = plugins.policy(setting)
@@ -38,14 +39,14 @@ class Bench:
                 commission.sites(setting, island), keying.keys(b"bench", island), strict=True
             )
         ]
-        for controller in self.controllers:
-            controller.links.rest.is_possible &= rests
         self.malware = [Malware(setting, island, each) for each in self.controllers]
         self.liar = self.controllers[LIAR]
         self.inboxes = [[] for _ in self.controllers]
         self.round = 0
         self.true = []  # the liar's controller's latest datagrams by slot, or their drafts
+        self.due = []  # the slots to which it sent those, as their links did not rest
         self.sent = []  # what left instead: slot, datagram, event
+        self.sent_at = defaultdict(lambda: deque(maxlen=2))  # by receiver and sender: last rounds
         self.verdicts = {}  # each (observer, subject, verdict) so far, and its first round
 
     def step(self):
@@ -60,9 +61,12 @@ class Bench:
             if sent is None:
                 sent = [(slot, each, NO_LIE) for slot, each in enumerate(output.datagrams) if each]
             for slot, datagram, _ in sent:
-                self.inboxes[controller.site.neighbors[slot]].append(datagram)
+                receiver = controller.site.neighbors[slot]
+                self.inboxes[receiver].append(datagram)
+                self.sent_at[receiver, index].append(round)
             if index == LIAR:
                 self.sent, self.sample = sent, sample
+                self.due = [slot for slot, each in enumerate(output.datagrams) if each]
                 self.true = [
                     each or controller.links.draft(slot, Frame())
                     for slot, each in enumerate(output.datagrams)
@@ -97,6 +101,10 @@ class Bench:
             (self.read(slot, self.true[slot]).message, self.read(slot, datagram).message)
             for slot, datagram, _ in self.sent
         ]
+
+    def sends_the_truth(self):
+        """Whether the latest round's datagrams were just those that its controller sent."""
+        return [each[:2] for each in self.sent] == [(slot, self.true[slot]) for slot in self.due]
 
     def packets(self):
         """What the liar sent in the latest round, decoded."""

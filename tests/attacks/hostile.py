@@ -5,6 +5,7 @@ import struct
 
 from attack_bench import LIAR, Bench, island_with
 
+from gridsieve.control.params import BEAT_ROUNDS
 from gridsieve.control.readings.reading import sign_reading
 from gridsieve.control.wire.frame import WORD_BYTES, Malformed
 from gridsieve.control.wire.packet import decode_packet, encode_packet, sender_of
@@ -122,8 +123,9 @@ def check_unharmed(bench):
     victim = bench.controllers[VICTIM]
     for neighbor in victim.own.neighbors:
         if neighbor.index != LIAR:
+            newest = max(at for at in bench.sent_at[VICTIM, neighbor.index] if at < bench.round - 1)
             assert neighbor.usable
-            assert neighbor.message.round == bench.round - 2
+            assert neighbor.message.round == newest >= bench.round - 1 - BEAT_ROUNDS
     for controller in bench.controllers[1:]:
         assert 0.9 < controller.output.est_voltage < 1.1
         assert 0.0 < controller.output.est_share < 1.0

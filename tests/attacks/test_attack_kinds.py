@@ -70,9 +70,10 @@ def test_replay_sends_old_values_under_fresh_rounds(options):
     bench = Bench(island_with({"attack": "replay", "age": 25, "options": options}))
     said = {}
     for round in bench.rounds(30, 90):
-        true, lie = bench.pairs()[0]
-        said[round] = true.est_share
-        assert (lie.round, lie.est_share) == (round, said[round - 25 if round >= 60 else round])
+        said[round] = bench.liar.message.est_share
+        assert len(bench.sent) == 3 if round >= 60 else bench.sends_the_truth()
+        for _, lie in bench.pairs():
+            assert (lie.round, lie.est_share) == (round, said[round - 25 if round >= 60 else round])
     if options["plays"] == "estimates":
         assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
@@ -81,8 +82,8 @@ def test_only_lying_rounds_differ_and_only_they_are_marked():
     bench = Bench(island_with({"attack": "ramp", "share": 0.1, "every": 5, "until": 75}))
     for round in bench.rounds(50, 85):
         lying = round in (65, 70)  # in round 60 the ramp is still at zero
-        assert events_of(bench) == {0 if lying else -1}
-        assert ([datagram for _, datagram, _ in bench.sent] != bench.true) == lying
+        assert [event for *_, event in bench.sent] == ([0] * 3 if lying else [-1] * len(bench.due))
+        assert bench.sends_the_truth() != lying
 
 
 @pytest.mark.parametrize("shares", [[0.0], [1e-30], [0.25, -0.25]])
@@ -220,18 +221,19 @@ def spoof(**keys):
 
 def test_a_spoof_of_nothing_says_just_what_the_controller_says():
     bench = spoof(share=0.0)
-    assert all(events_of(bench) == {-1} for _ in bench.rounds(0, 150))
+    for _ in bench.rounds(0, 150):
+        assert bench.sends_the_truth() and events_of(bench) <= {-1}
 
 
 @pytest.mark.parametrize("flip", [None, 7])
 def test_a_spoof_is_the_nodes_own_controller_on_moved_readings(flip):
     bench = spoof(share=0.1, voltage=0.002, **({"flip": flip} if flip else {}))
     for round in bench.rounds(61, 100):  # the converter has its setpoint a round later
-        (own, lie), sign = bench.pairs()[0], -1 if flip and (round - 61) // flip % 2 else 1
-        assert lie.share - bench.sample.share == pytest.approx(sign * 0.1, rel=0.01)
-        assert lie.voltage - bench.sample.voltage == pytest.approx(sign * 0.002, rel=0.01)
-        assert (lie.share, lie.setpoint_after) == (own.share, own.setpoint_after)
-        assert (lie.flags, lie.steering) == (0, True)
+        own, sign = bench.liar.message, -1 if flip and (round - 61) // flip % 2 else 1
+        assert own.share - bench.sample.share == pytest.approx(sign * 0.1, rel=0.01)
+        assert own.voltage - bench.sample.voltage == pytest.approx(sign * 0.002, rel=0.01)
+        assert (own.flags, own.steering) == (0, True)
+        assert bench.sends_the_truth()
     assert bench.holders(LIAR, "hijacked", "faulty", "suspect") == bench.slandered() == []
 
 
@@ -239,10 +241,11 @@ def test_a_late_spoof_holds_its_readings_back():
     bench = spoof(share=0.1, late=14)
     first = {}
     for round in bench.rounds(60, 200):
-        for reading in bench.packets()[0].readings:
-            if reading.origin == LIAR:
-                first.setdefault(reading.turn, round - reading.date)
-    assert len(first) > 1
+        for (slot, _, _), packet in zip(bench.sent, bench.packets(), strict=True):
+            for reading in packet.readings:
+                if reading.origin == LIAR:
+                    first.setdefault((slot, reading.turn), round - reading.date)
+    assert len(first) > 3
     assert set(first.values()) == {14}
 
 
@@ -275,8 +278,9 @@ def test_a_driven_converter_is_held_while_its_messages_stay_true():
     bench = Bench(island_with({"attack": "drive", "until": 90, "options": {"setpoint": 1.0}}))
     for round in bench.rounds(50, 100):
         assert (bench.plant.setpoints[LIAR] == 1.0) == (60 <= round < 90)
-        assert [datagram for _, datagram, _ in bench.sent] == bench.true
-        assert events_of(bench) == {0 if 60 <= round < 90 else -1}
+        assert bench.sends_the_truth()
+        marks = [event for *_, event in bench.sent]
+        assert marks == [0 if 60 <= round < 90 else -1] * len(bench.due)
     assert bench.holders(LIAR, "hijacked", "suspect", "faulty") == []
 
 
@@ -305,7 +309,7 @@ def test_liars_fall_silent_by_the_clock():
 
 def test_a_liar_that_lulls_sends_only_on_a_beat_and_lets_its_neighbors_rest():
     options = {"first": {"est_share": 0.03, "lull": True}}
-    bench = Bench(island_with({"attack": "byzantine", "at": 200, "options": options}), rests=True)
+    bench = Bench(island_with({"attack": "byzantine", "at": 200, "options": options}))
     told = {round: bench.packets() for round in bench.rounds(201, 210) if bench.sent}
     assert list(told) == [202, 205, 208]
     assert {(one.lease, one.has_news) for each in told.values() for one in each} == {(1, False)}
@@ -313,7 +317,7 @@ def test_a_liar_that_lulls_sends_only_on_a_beat_and_lets_its_neighbors_rest():
 
 @pytest.mark.parametrize(("attack", "rounds"), [("spoof", 10), ("offset", 30)])
 def test_on_a_link_at_rest_only_what_an_attack_has_changed_leaves(attack, rounds):
-    bench = Bench(island_with({"attack": attack, "at": 200, "share": 0.001}), rests=True)
+    bench = Bench(island_with({"attack": attack, "at": 200, "share": 0.001}))
     assert (
         sum(any(slot == 0 for slot, _, _ in bench.sent) for _ in bench.rounds(300, 330)) == rounds
     )
@@ -396,9 +400,11 @@ def test_a_users_attack_sees_the_inbox_and_sends_raw_datagrams(tmp_path):
     )
     setting = island_with({"attack": f"{tmp_path}/mine.py:Parrot", "options": {"times": 2}})
     attacks.check(setting)
-    bench = Bench(setting).run_until(61)
+    bench = Bench(setting).run_until(60)
+    heard = bytes(map(sender_of, bench.inboxes[LIAR]))
+    bench.step()
     bodies = [unseal(bench.liar.keyring.links[slot], datagram) for slot, datagram, _ in bench.sent]
-    assert bodies == [bytes(bench.liar.site.neighbors)] * 6
+    assert heard and bodies == [heard] * 6
 
 
 @pytest.mark.parametrize("returned", ["packet", "packet.message", "b'one datagram'"])
