@@ -273,9 +273,10 @@ def _check_energy(live: api.Run, island) -> None:
     converters = names[: len(island.converters)]
     given = (plant["share"][converters] * voltage[converters]).to_numpy()
     given = given @ island.base_kw[: len(converters)]
-    shed = set()
+    shed = defaultdict(list)  # buses, by round
     if island.equipped_buses:
-        shed = set(live.frame("equipment", **where).query("shed > 0")["round"])
+        for row in live.frame("equipment", **where).query("shed > 0").itertuples():
+            shed[row.round].append(names.index(row.bus))
     tripped = defaultdict(set)  # lines, by round
     if island.relay_count:
         lines = {relay.name: relay.lines for relay in relays(island)}
@@ -284,16 +285,25 @@ def _check_energy(live: api.Run, island) -> None:
     now, sums = Schedule(live.scenario, island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)
-        if 0.8 < at.min() <= at.max() <= 1.3 and round not in shed:  # else loads or sources fade
-            loads = np.array(now.power_kw) + at * now.current_kw + at**2 * now.resistance_kw
-            lost = sum(
-                (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
-                for number, line in enumerate(island.lines)
-                if not (now.openings[number] or number in tripped[round])
-            )
-            sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
+        loads = _taken_kw(now, at, shed[round])
+        lost = sum(
+            (island.volts * (at[places[line.start]] - at[places[line.end]])) ** 2 / line.ohm
+            for number, line in enumerate(island.lines)
+            if not (now.openings[number] or number in tripped[round])
+        )
+        sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
     given, taken, lost, turnover = sums
     assert abs(given - taken - lost) <= 0.5 * lost + 0.005 * turnover, (island.name, sums)
+
+
+def _taken_kw(now: Schedule, at: np.ndarray, shed: list[int]) -> np.ndarray:
+    """Below 0.7 per unit loads become resistors, and from 1.3 to 1.5 generation fades away."""
+    power, current = np.array(now.power_kw), np.array(now.current_kw)
+    low, fade = np.minimum(at / 0.7, 1), np.clip((1.5 - at) / 0.2, 0, 1)
+    loads = power.clip(0) * low**2 + current.clip(0) * at * low
+    loads += at**2 * now.resistance_kw
+    loads[shed] = 0
+    return loads + fade * at * (power.clip(max=0) / at.clip(0.7, 1.3) + current.clip(max=0))
 
 
 def main(root: Path, seeds: range) -> None:
