@@ -312,7 +312,13 @@ class Island:
             named = np.isin(self.nodes, spec.get("nodes", []))
             if event["do"] == "cut":
                 hit = np.outer(named, ~named)
-                loss[when, hit if spec.get("one_way") else hit | hit.T] = 1
+                hit = hit if spec.get("one_way") else hit | hit.T
+                lasts = np.ones(shape, bool)
+                for order in self.of("restore") if event["until"] is None else ():
+                    freed = np.isin(self.nodes, order["spec"].get("nodes", []))
+                    if order["round"] > event["round"]:
+                        lasts[order["round"] :, freed[:, None] | freed] = False
+                loss[when][lasts[when] & hit] = 1
                 continue
             hit = np.outer(named, np.ones_like(named))
             for a, b in spec.get("links", []):

@@ -38,7 +38,10 @@ def moved(values: np.ndarray) -> np.ndarray:
 def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
     """A node that keeps still moves no setpoint. Its converter may yet take up the last one."""
     setpoint, followed = isle.column["setpoint"], isle.column["followed"]
-    changed = abs(np.diff(setpoint, axis=0, prepend=np.nan)) > 0
+    rounding = np.zeros(setpoint.shape)
+    for i, down, _ in isle.crashes:  # a new life may begin from the plant's rounded setpoint
+        rounding[max(down - 1, 0) : down + 1, i] = STEP / 2
+    changed = abs(np.diff(setpoint, axis=0, prepend=np.nan)) > rounding
     yield from first(isle, ~lately(~still, 1) & changed, f"{what} setpoint moves")
     settled = ~lately(~still, 3 if isle.folder.virtual else 10)
     late = (abs(followed - setpoint) <= STEP / 2) & (not isle.folder.virtual)

@@ -152,6 +152,7 @@ for disk in DISKS:
     add(f"alone-{disk}", LIAR, *alone, STEP)
 for size in (1, 2, 6):
     add(f"split-{size}", event("cut", range(size), until=650), STEP, network={})
+add("cut-restored", event("cut", [1, 2]), event("restore", [1], 450), STEP)
 add("flapping", *(event("cut", [1, 2], at, until=at + 10) for at in range(250, 550, 20)), STEP)
 add("spikes", STEP, network={"loss": 0.2, "spike_rate": 0.02, "spike_ms": 200, "duplicate": 0.5})
 add("overloaded", event("load", range(12), scale=2.5), event("load", range(12), 600, scale=1.0))
