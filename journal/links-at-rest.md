@@ -124,7 +124,7 @@ A model that tested from outside dropped both links of a node for 13 to 16 round
 
 Counting each lost datagram three times would also have made a real loss of 7% an excuse, where it takes 21%. So only an unbroken row counts by its rounds: all that left on a link was lost, for over 10 rounds from the beat before. That is built within a host, and 16 such runs then held.
 
-Between hosts, CI then showed the same kind of fault: a real loss of 30% at one port left no `silence`, as too few were sent for 21 to be lost in 100 rounds. Counting in the last 100 datagrams would have kept the rate, but takes up to three times as long to tell. So a link between hosts never rests, and `--spread` saves nothing on those. Scattered loss within a host is still undercounted.
+Between hosts, CI then showed the same kind of fault: a real loss of 30% at one port left no `silence`, as too few were sent for 21 to be lost in 100 rounds. Counting in the last 100 datagrams would have kept the rate, but takes up to three times as long to tell. So a link between hosts never rests, and `--spread` saves nothing on those. Scattered loss within a host now counts [by its share](loss-within-a-host.md#one-rule-by-the-share).
 
 ## The rule in full, at 0.5.0
 

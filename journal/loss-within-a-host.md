@@ -35,3 +35,31 @@ The runs in which nobody ever heard the liar were `held`, though its hijack had 
 
 96 controllers at 5% loss took 79.6, 82.0 and 85.0 µs for a controller's round, against 89.5, 90.3 and 87.2 before, in turn on 4 cores of a busy machine. The two builds also differed by other work, so this shows only that the cost is small.
 Each controller has one more ring, with one page of memory. A sound run logs nothing more.
+
+## One rule, by the share
+
+[Links at rest](links-at-rest.md) send a third as often, so 21 losses in 100 rounds took a real loss of about a half. On a calm ring of 12, nftables dropped 25% of all UDP for 3,000 rounds, and silences covered 4% of the links' rounds. At 35% they covered 48%.
+I expected a false `broken` from that, and got none in five runs, two of them with brief lies and empty disks. A promise breaks first where nothing arrives for over 10 rounds, which the rule for a row had caught.
+
+| option | why not, or why |
+|---|---|
+| Over a fifth of those sent in the last 100 rounds | That is 7 of 33 at rest, which a loss of 10% often has. Not built. |
+| Weigh each datagram by the rounds that it stands for | The mean is right, but 4 of 5 lost at rest would be a silence. Not built. |
+| **Add up the losses beyond a fifth. Over 8 are a silence, from where the sum began.** | Chosen. 11 in a row are just that, and a long stretch counts at any share over a fifth. |
+
+A row at rest must still count by its rounds, since four lost beats already make a neighbor late. The same class now serves between hosts. There a round counts as a datagram, as no such link rests and the stored state has no count of arrivals. The hosts' heartbeats keep their own rule.
+
+This is the part of 300,000 rounds that lay in a silence, on a model of one link with random loss:
+
+| loss | at rest: before | after | in every round: before | after |
+|---|---|---|---|---|
+| 10% | 0.01% | 0.11% | 0.58% | 0 |
+| 15% | 0.02% | 1.8% | 26% | 2.0% |
+| 20% | 0.09% | 64% | 82% | 65% |
+| 25% | 0.3% | 99% | 99% | 99% |
+| 30% | 1.5% | 100% | 100% | 100% |
+| 50% | 69% | 100% | 100% | 100% |
+
+So a busy link that still connects is excused less than it was. At first a silence ended with the sum's peak. That left out the last 12 rounds of a fault of 100, so it now ends with the last loss before the sum is back at 0.
+
+**Left:** a real loss of up to a fifth is no fault, even where it comes on top of the scenario's own.

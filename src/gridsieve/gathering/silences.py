@@ -4,12 +4,12 @@ from bisect import bisect_right
 from itertools import accumulate
 
 from gridsieve.records.history import HEARTBEAT_ROUNDS
-from gridsieve.runfolder.blackholes import LOSS_WINDOW, MOST_LOST
 from gridsieve.system.rounds import TIMELY_ROUNDS
 from gridsieve.system.spans import Span, Spans
 
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - HEARTBEAT_ROUNDS
+_MOST_LOST, _LOSS_WINDOW = 20, 100  # on a way that still connects: so many in so many rounds
 
 
 class Silence:
@@ -23,8 +23,8 @@ class Silence:
         )
         long = [run for run in runs if run[1] - run[0] > TIMELY_ROUNDS]
         lost = [beat for run in runs - Spans(long) for beat in range(*run)]
-        pairs = zip(lost, lost[MOST_LOST:], strict=False)
-        lossy = [(first, last + 1) for first, last in pairs if last - first < LOSS_WINDOW]
+        pairs = zip(lost, lost[_MOST_LOST:], strict=False)
+        lossy = [(first, last + 1) for first, last in pairs if last - first < _LOSS_WINDOW]
         self.long = self._in_rounds(long)
         self.spans = self._in_rounds(long + lossy)
         self.suspect = self._in_rounds(lossy + [(a, b) for a, b in runs if b - a >= _DELAYED_BEATS])

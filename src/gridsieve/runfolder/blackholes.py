@@ -26,11 +26,11 @@ from gridsieve.records.raw import (
     SENT_PER_DELAY,
 )
 from gridsieve.runfolder.arrivals import datagram_numbers
+from gridsieve.runfolder.losses import Losses
 from gridsieve.system.rounds import CONNECTS_ROUNDS, NEVER, TIMELY_ROUNDS
 
 _LOST_ROUNDS = 2 * TIMELY_ROUNDS  # slow code may hold a datagram up at either end
 _SETTLED_ROUNDS = _LOST_ROUNDS + TIMELY_ROUNDS  # by then a receiver that listens has said so
-MOST_LOST, LOSS_WINDOW = 20, 100  # on a way that still connects: so many in so many rounds
 
 
 class BlackHole(Struct, frozen=True, array_like=True):
@@ -46,14 +46,14 @@ class BlackHole(Struct, frozen=True, array_like=True):
 
     @property
     def is_long(self) -> bool:
-        return self.lost > TIMELY_ROUNDS
+        return Losses().lose(self.start, self.lost)
 
 
 class _Link(Struct, array_like=True):
     ended: list[BlackHole] = []  # the long ones
     open: BlackHole | None = None
     heard_until: int = 0
-    short: list[BlackHole] = []  # the others, while they are in the window
+    short: list[BlackHole] = []  # the others, while they add up
     lossy: list[BlackHole] = []  # each spans short ones that were too many together
 
     def arrive(self, round: int, size: int) -> None:
@@ -81,13 +81,17 @@ class _Link(Struct, array_like=True):
         self.open = None
 
     def _add_up(self, last: BlackHole) -> None:
-        since = last.last_loss - LOSS_WINDOW
-        self.short = [one for one in (*self.short, last) if one.first_loss > since]
-        if (lost := sum(one.lost for one in self.short)) > MOST_LOST:
-            first = self.short[0]
-            if self.lossy and first.start <= self.lossy[-1].until:
-                first = self.lossy.pop()
-            self.lossy.append(replace(first, until=last.until, lost=lost, last_loss=last.last_loss))
+        """No link between hosts rests, so each round between two holes counts as an arrival."""
+        holes, losses, until = [*self.short, last], Losses(), 0
+        for hole in holes:
+            losses.arrive(max(hole.start - until, 0))
+            is_silent, until = losses.lose(hole.start, hole.lost), hole.until
+        self.short = [hole for hole in holes if hole.start >= losses.since]
+        if is_silent:
+            lost = sum(hole.lost for hole in self.short)
+            whole = replace(self.short[0], until=until, lost=lost, last_loss=last.last_loss)
+            self.lossy = [*(one for one in self.lossy if one.start != whole.start), whole]
+            self.short = [whole]
 
 
 class BlackHoles(Struct):
