@@ -153,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [If the log's writer failed other than by its disk, a sync never returned](a-failed-log-writer-left-syncs-waiting.md)
 - [An attack that only falsified the sample had told no lie](a-false-sample-was-no-lie.md)
 - [A far converter's droop passed for a false voltage](a-far-converters-droop-broke-ohms-law.md)
+- [A resume hid a false estimate for 200 rounds](a-resume-hid-a-false-estimate.md)
 - [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A plug-in's file ran the caller's module in a virtual run, and that module's file in a live one](a-files-helper-differed-between-the-engines.md)
 - [A first mark ended the duty to leave a liar out](a-first-mark-ended-the-duty-on-a-liar.md)

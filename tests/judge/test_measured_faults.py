@@ -116,6 +116,20 @@ def test_lost_plant_rows_leave_judged_and_nothing_else(run):
     fails(run, "range", "share estimate outside the range", also=["agreement"])
 
 
+@pytest.mark.parametrize(
+    ("restarted", "age", "is_judged"), [(ISLE, 0, True), (ISLE[1:], 0, False), (ISLE, 1, False)]
+)
+def test_they_excuse_no_estimate_once_all_have_restarted_and_sensed_anew(
+    run, restarted, age, is_judged
+):
+    run.drop("plant", "node > 'isle' and 850 <= round < 900")
+    run.measure("no_plant", 850, 900, *ISLE, detail="rows")
+    run.measure("restart", 850, 900, *restarted, detail="disk=keep")
+    run.set("rounds", rows("isle/2", 900), sample_age=age)
+    run.set("rounds", rows("isle/5", 1000), est_share=0.9)
+    assert (("range", "share estimate outside the range") in broken(run.judge())) == is_judged
+
+
 def test_a_slow_sync_delays_an_isolation_by_as_much(run):
     run.set("verdicts", ISOLATION, round=490, synced_round=490)
     run.mark(452, "isle/6", "isle/0", "suspect")

@@ -78,7 +78,10 @@ def in_range(isle: Island) -> Iterator[str]:
     for _, back in spans(~isle.assumed_for_range):
         if back < isle.rounds:
             judged[back:] &= np.arange(isle.rounds - back)[:, None] >= news(isle, back)
-    judged &= ~lately(np.isnan(isle.voltage).any(axis=1), SETTLE)[:, None]
+    for start, until in spans(np.isnan(isle.voltage).any(axis=1)):
+        anew = {one["i"] for one in isle.faults if (one["kind"], one["until"]) == ("restart", until)}
+        forgotten = len(anew) == len(isle.nodes) and not isle.column["sample_age"][until:][:1].any()
+        judged[start : until + (0 if forgotten else SETTLE)] = False
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]
     split = isle.size < isle.healthy.sum(axis=1)[:, None]
     toward_nominal = compromised & lately(~isle.majority & (split | (not isle.robust)), SETTLE)

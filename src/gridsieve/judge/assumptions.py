@@ -35,10 +35,17 @@ def excuses(chunk: Chunk, promise: str) -> Iterator[tuple[str, Array]]:
     for name, left in chunk.outside.items():
         if promise in _RESTS_ON[name]:
             if (promise, name) == ("range", "plant_rows"):
-                left = windows.lately(left, QUIET)
+                left = _remembered(chunk, left)
             if (promise, name) == ("agreement", "minority"):  # each section has its own
                 left = left & ~chunk.sections.split
             yield name, windows.cells(left)
+
+
+def _remembered(chunk: Chunk, missing: Array) -> Array:
+    """While some controller may know a reading of these rounds. None does once all restart."""
+    sensed = missing | chunk.sampled(missing[:, None]).any(axis=1)
+    has_survived = windows.latest(sensed) >= windows.latest(chunk.restarted.all(axis=1))
+    return np.asarray(windows.lately(missing, QUIET) & has_survived)
 
 
 def inside(chunk: Chunk, promise: str) -> Array:
