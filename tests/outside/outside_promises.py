@@ -79,7 +79,8 @@ def in_range(isle: Island) -> Iterator[str]:
         if back < isle.rounds:
             judged[back:] &= np.arange(isle.rounds - back)[:, None] >= news(isle, back)
     for start, until in spans(np.isnan(isle.voltage).any(axis=1)):
-        anew = {one["i"] for one in isle.faults if (one["kind"], one["until"]) == ("restart", until)}
+        ending = (one for one in isle.faults if one["until"] == until)
+        anew = {one["i"] for one in ending if one["kind"] == "restart"}
         forgotten = len(anew) == len(isle.nodes) and not isle.column["sample_age"][until:][:1].any()
         judged[start : until + (0 if forgotten else SETTLE)] = False
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]

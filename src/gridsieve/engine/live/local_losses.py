@@ -76,7 +76,7 @@ class LocalLosses:
     def _lost(
         self, workers: NDArray[Any], receipts: NDArray[Any]
     ) -> defaultdict[tuple[int, int], set[int]]:
-        """The rounds, by receiver and slot. A datagram has left once its sender has run the next."""
+        """Rounds, by receiver and slot. A datagram has left once its sender has run the next."""
         rows = np.flatnonzero(receipts["missing"])
         at, slots = np.nonzero(receipts["missing"][rows, None] >> self._slots & 1)
         receivers, rounds = workers[rows[at]], receipts["round"][rows[at]] - TOLD_ROUNDS
