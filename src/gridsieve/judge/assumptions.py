@@ -44,7 +44,8 @@ def excuses(chunk: Chunk, promise: str) -> Iterator[tuple[str, Array]]:
 def _remembered(chunk: Chunk, missing: Array) -> Array:
     """While some controller may know a reading of these rounds. None does once all restart."""
     sensed = missing | chunk.sampled(missing[:, None]).any(axis=1)
-    has_survived = windows.latest(sensed) >= windows.latest(chunk.restarted.all(axis=1))
+    anew = np.asarray(chunk.restarted.all(axis=1))
+    has_survived = windows.latest(sensed) >= windows.latest(anew)
     return np.asarray(windows.lately(missing, QUIET) & has_survived)
 
 
