@@ -3,9 +3,9 @@
     seq 1 200 | xargs -P 4 -n 1 python experiments/host_faults runs/faults
     python experiments/host_faults runs/faults            # the counts
 
-It needs root, ip, nft, mkfs.ext4, cc, bindfs and minio. A run that fails a check keeps its folder,
-with all that was sent in record.txt and all that came back in said/. A seed fixes the plan, and not
-the timing. journal/the-second-check-of-failing-hosts.md has the promises and the results.
+It needs root, ip, nft, mkfs.ext4, cc, curl, bindfs and minio. A run that fails a check keeps its
+folder, with all that was sent in record.txt and all that came back in said/. A seed fixes the plan,
+and not the timing. journal/the-check-of-0.5.0.md has the promises and the results.
 """
 
 import argparse
@@ -31,6 +31,7 @@ def write_files(plan, root):
     (root / "scoring.py").write_text(POLICY)
     rows = [f"{second},{1 + 0.1 * (second % 3)}\n" for second in range(0, 210, 4)]
     (root / "loads.csv").write_text("time,all\n" + "".join(rows))
+    shutil.copy(Path(__file__).with_name("flawed.py"), root)
     shutil.copy(EXAMPLES / "batteries.py", root)
     sound = (EXAMPLES / "firmware" / "controller.c").read_text()
     sources = {"program": sound, "surge": sound.replace("    move = clip(", SURGE, 1)}
@@ -61,7 +62,7 @@ def trial(plan, root):
         result = {
             "seed": plan.seed, "store": plan.store, "hosts": plan.hosts, "spread": plan.spread,
             "islands": list(plan.islands.values()), "faults": story.done,
-            "weather": plan.weather,
+            "weather": plan.weather, "options": plan.options,
             "promised": story.is_promised, "seconds": round(time.time() - fleet.began),
             "leaving_s": story.leaving_s, "takeover_s": story.takeover_s,
             "figures": figures, "complaints": complaints,
@@ -72,8 +73,18 @@ def trial(plan, root):
 
 
 def describe(result):
-    keys = ("seed", "store", "hosts", "spread", "weather", "islands", "faults", "seconds")
-    lines = [" ".join(f"{key}={result[key]}" for key in keys)]
+    keys = (
+        "seed",
+        "store",
+        "hosts",
+        "spread",
+        "weather",
+        "options",
+        "islands",
+        "faults",
+        "seconds",
+    )
+    lines = [" ".join(f"{key}={result.get(key)}" for key in keys)]
     shown = Counter()
     for promise, words in result["complaints"]:
         shown[promise] += 1

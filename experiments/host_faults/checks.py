@@ -1,6 +1,7 @@
 """The record of a run, held against each promise. Only documented files are read."""
 
 import json
+import re
 import shutil
 import sys
 import tomllib
@@ -11,12 +12,12 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 from fleet import S3_SECRET, until
-from plans import CUT_OUT_ROUNDS
+from plans import CUT_OUT_ROUNDS, LATE_FLAWS
 
 LONGEST_GAP = 200
 FLAWS_SHOW_BY = 760
 #: The second checker reads no relay, so it takes their trips for flaws of these kinds.
-UNAWARE_OF_RELAYS = ("off the droop line", "the currents do not add up", "summary says judged")
+UNAWARE_OF_RELAYS = ("off the droop line", "the currents do not add up", "agreement (called held)")
 SECOND_CHECKER = Path(__file__).parents[2] / "tests" / "outside"
 
 
@@ -69,6 +70,8 @@ class Record:
             if not self.story.has_verdict() and self.story.is_promised:
                 yield "one_verdict", "no host gave a verdict"
             finished = [self.ask_again()]
+            if self.figures["gathered as advised"] and "--resume" in self.plan.options:
+                yield "one_verdict", f"--resume gave no folder: {self.fleet.hosts[0].answer}"
         self.folder = finished[-1]
         if not all((self.folder / name).exists() for name in ("manifest.sha256", "summary.json")):
             yield "one_verdict", "no run folder was made"
@@ -89,6 +92,11 @@ class Record:
         self.figures["verdict " + self.verdict["status"]] += 1
         self.figures["epochs"] += sum(len(cell["epochs"]) for cell in self.info["cells"])
         names = [name for name in vars(Record) if name.startswith("check_")]
+        is_strict = "--slowdown" in self.plan.options  # a lack of cores then leaves gaps
+        if is_strict and self.verdict["inconclusive"]:
+            self.figures["inconclusive in strict time"] += 1
+            self.fleet.note("inconclusive:", self.verdict["inconclusive"][:3])
+            names = [name for name in names if name not in ("check_conclusive", "check_events")]
         if not self.story.is_promised and self.verdict["inconclusive"]:
             self.figures["inconclusive after more than is promised"] += 1
             names = ["check_one_verdict", "check_verify", "check_truth", "check_shown_breaks"]
@@ -175,7 +183,7 @@ class Record:
             return
         expected, found = breaks(calm.answer), breaks(self.verdict)
         for promise, island in found - expected:
-            if island not in self.plan.flawed:
+            if island not in [*self.plan.flawed, *self.went_wrong()]:
                 words = [one["words"] for one in self.verdict["findings"][promise]["violations"]]
                 yield f"{island} is sound, but broke {promise}: {words[:2]}"
         for island in {island for _, island in expected} & set(self.plan.flawed):
@@ -190,6 +198,46 @@ class Record:
                 yield f"{name} is safe, but not after the calm run's trips: {island['trips']}"
         yield from self.loads()
 
+    def went_wrong(self):
+        """By island, the rounds in which a late flaw showed."""
+        rounds = defaultdict(set)
+        if (self.folder / "scores.parquet").exists():
+            for row in self.rows("scores"):
+                if row["name"] == "flaw":
+                    rounds[island_of(row["observer"])].add(row["round"])
+        return rounds
+
+    def check_late_flaws(self):
+        for island, rounds in self.went_wrong().items():
+            kind = self.plan.islands[island]
+            promise = LATE_FLAWS[kind][0]
+            if (
+                len(rounds) >= (40 if kind == "Shove" else 1)
+                and min(rounds) < self.ends[island] - 9
+            ):
+                self.figures["flaws after a restart"] += 1
+                if (promise, island) not in breaks(self.verdict):
+                    yield f"{kind} in {island} from round {min(rounds)} did not break {promise}"
+
+    def check_pages(self):
+        """A page's time never goes back, and the folder has all that it showed."""
+        isolated = {r["subject"] for r in self.rows("verdicts") if r["verdict"] == "hijacked"}
+        broken = {promise for promise, _ in breaks(self.verdict)}
+        for name, answers in self.story.pages.shown.items():
+            self.figures["pages read"] += len(answers)
+            for a, b in pairwise(answers):
+                if b["round"] < a["round"] or b["slowest"] < a["slowest"]:
+                    yield f"{name} went back from {a['cells']} to {b['cells']}"
+            if answers[-1]["round"] > max(self.ends.values()):
+                yield f"{name} showed round {answers[-1]['round']}, beyond {self.ends}"
+            for item in (item for answer in answers for item in answer["items"]):
+                promise, is_broken, _ = item["words"].partition(" is broken: ")
+                is_isolation = item["kind"] == "hijacked"
+                if (is_isolation and item["node"] not in isolated) or (
+                    is_broken and promise not in broken
+                ):
+                    yield f"{name} showed {item}"
+
     def loads(self):
         """At its end, each island must carry the load that the calm run carries then."""
         power = defaultdict(lambda: [0.0, 0.0])
@@ -199,7 +247,10 @@ class Record:
                     power[island_of(row["node"])][side] += row["share"] * row["voltage"]
         late = {island_of(r["node"]) for r in self.rows("events") if self.is_recent(r)}
         for island, (live, calm) in power.items():
-            if island not in [*self.plan.flawed, *late] and abs(live - calm) > 0.08:
+            if (
+                island not in [*self.plan.flawed, *late, *self.went_wrong()]
+                and abs(live - calm) > 0.08
+            ):
                 yield f"{island} ends with a load of {live:.2f}, and {calm:.2f} without faults"
 
     def is_recent(self, row):
@@ -225,7 +276,7 @@ class Record:
                 index
                 for index, one in enumerate(self.events)
                 if wanted.items() <= one.items() and index >= len(self.plan.events)
-                if "until" not in one or one["until"] - one["at"] == event.get("for")
+                if "for" not in event or one.get("until", 0) - one["at"] == event["for"]
             ]
             has_run = ran.issuperset(kept) or self.plan.ending == "gather"
             if command.status == 0 and not (command.answer["event"] in kept and has_run):
@@ -313,6 +364,7 @@ class Record:
 
     def isolations(self):
         rows = (row for row in self.rows("verdicts") if row["verdict"] == "hijacked")
+        rows = (row for row in rows if self.plan.islands[island_of(row["observer"])] != "Whim")
         return [row for row in rows if row["observer"] not in self.plan.liars]
 
     def check_no_false_isolation(self):
@@ -392,14 +444,11 @@ class Record:
         if not self.info.get("thinned") and not self.verdict["inconclusive"]:
             sys.path.append(str(SECOND_CHECKER))
             self.figures["second opinions"] += 1
-            has_relays = (self.folder / "protection.parquet").exists()
+            tripped = [island["name"] for island in self.verdict["islands"] if island["trips"]]
             for words in import_module("outside_check").check(self.folder, must_hold=False):
-                is_stirred = words.startswith("agreement (called held)") and any(
-                    f": {island['name']}" in words
-                    for island in self.verdict["islands"]
-                    if island["trips"]
-                )
-                if not (is_stirred or (has_relays and words.startswith(UNAWARE_OF_RELAYS))):
+                is_local = any(re.search(f": {name}[/, ]", words) for name in tripped)
+                is_of_a_trip = is_local and words.startswith(UNAWARE_OF_RELAYS)
+                if not (is_of_a_trip or (tripped and words.startswith("summary says judged"))):
                     yield words
 
     def check_replay(self):

@@ -43,15 +43,26 @@ def add(host, file):
     return inside
 
 
+def chance(percent):
+    return f"numgen random mod 100 < {percent}" if percent < 100 else ""
+
+
 def drop(sources, targets, both_ways=True, percent=100):
     ways = {(a, b) for a in sources for b in targets if a != b}
     if both_ways:
         ways |= {(b, a) for a, b in ways}
-    some = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+    some = chance(percent)
     rules = "".join(f"ip saddr {address(a)} ip daddr {address(b)} {some} drop;" for a, b in ways)
     table = f"table ip cut {{ chain i {{ type filter hook forward priority 0; {rules} }}; }}\n"
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
 
-def heal():
-    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+def drop_within(inside, percent):
+    """Lose datagrams between one host's own processes."""
+    rule = f"iif lo meta l4proto udp {chance(percent)} drop;"
+    table = f"table ip cut {{ chain i {{ type filter hook input priority 0; {rule} }}; }}\n"
+    subprocess.run([*inside, "nft", "-f", "-"], input=table, text=True, check=True)
+
+
+def heal(inside=()):
+    subprocess.run([*inside, "nft", "delete", "table", "ip", "cut"], check=True)

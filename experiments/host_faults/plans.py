@@ -52,6 +52,11 @@ MORE_FAULTS = ["ctrl_c", "processes_die", "two_wiped", "long_outage", "halves"]
 WIDE = 3000
 NETWORK_FAULTS = ["cut", "cut", "halves", "one_pair", "lossy"]
 STORE_FAULTS = ["hung_store", "store_refuses", "notice_in_outage", "kill_in_outage", "off_store"]
+#: And seeds from this one on, all that `deepen` adds.
+DEEP = 5000
+#: Each flaw of flawed.py, the promise that it breaks, and the rounds that it lasts.
+LATE_FLAWS = {"Blip": ("range", 1), "Whim": ("stale", 15), "Shove": ("safe", 60)}
+LARGE = 'controllers = 20\ndegree = 4\nshape = "band"\nload = 0.4\n'
 ALONE = ("all_killed", "all_on_notice", "twice", "hiccup", "full_disk")
 
 
@@ -79,6 +84,8 @@ class Plan:
     weather: str | None = None
     #: Orders that are sent while their island may have no owner.
     interims: list[dict] = field(default_factory=list)
+    #: The rounds from a restart to a late flaw.
+    flaw_after: int = 0
 
     @property
     def flawed(self):
@@ -87,7 +94,7 @@ class Plan:
     def scenario(self, root):
         text = f"seed = {self.seed}\nrounds = {self.rounds}\n[network]\nloss = 0.02\n"
         for name, kind in self.islands.items():
-            text += f'[[island]]\nname = "{name}"\n' + island(kind, root)
+            text += f'[[island]]\nname = "{name}"\n' + island(kind, root, self.flaw_after)
         for name, kind in self.islands.items():
             if kind in ("program", "surge"):
                 nodes = [f"{name}/{bus}" for bus in ([1, 3, 4, 5] if kind == "surge" else [5])]
@@ -105,8 +112,12 @@ def pairs(event):
     return [f"{key} = {json.dumps(value)}" for key, value in event.items()]
 
 
-def island(kind, root):
+def island(kind, root, after):
+    if kind in LATE_FLAWS:
+        options = f"{{after = {after}, rounds = {LATE_FLAWS[kind][1]}}}"
+        return BAND + f'policy = "{root}/flawed.py:{kind}"\noptions = {options}\n'
     return {
+        "large": LARGE,
         "split": FERRY.replace(", RELAY", ""),
         "relay": FERRY.replace("RELAY", "max_a=90, trip_after_ms=1500"),
         "guarded": f"trip_isolated_after_ms = {CUT_OUT_ROUNDS * 10}\n" + GUARDED,
@@ -154,6 +165,8 @@ def draw(seed):
         enrich(plan, dice)
     if seed >= WIDE:
         widen(plan, dice)
+    if seed >= DEEP:
+        deepen(plan, dice)
     return plan
 
 
@@ -222,6 +235,25 @@ def widen(plan, dice):
         plan.faults.insert(0, "orders_in_takeover")
     if plan.thinned and "--resume" in plan.options:
         plan.faults.insert(0, dice.choice(["all_killed", "all_on_notice"]))
+
+
+def deepen(plan, dice):
+    """Flaws just after a takeover, larger fleets, strict time, the page, and faults of one node."""
+    plan.hosts = min(plan.hosts, 5)
+    plan.flaw_after = dice.choice([0, 0, 1, 5, 30, 150])
+    for name in "ef"[: dice.choice([0, 1, 2, 2])]:
+        plan.islands[name] = dice.choice(list(LATE_FLAWS))
+    if dice.random() < 0.3 and not plan.thinned:
+        plan.islands["g"] = "large"
+        add_events(plan, dice, "g", "large")
+    if dice.random() < 0.25 and not plan.thinned:
+        plan.options += ["--slowdown", dice.choice([1, 1.5, 2])]
+    if dice.random() < 0.3 and plan.ending != "ctrl_c":
+        plan.options.append("--watch")
+    more = ["stop_nodes", "kill_node", "lossy_host"]
+    if plan.store in ("s3", "folder"):
+        more.append("all_wiped")
+    plan.faults.insert(dice.randrange(len(plan.faults)), dice.choice(more))
 
 
 def add_bursts(plan, dice, name):

@@ -11,7 +11,8 @@ from pathlib import Path
 from threading import Event, Thread
 
 from fleet import WAIT_S, fill, until
-from network import drop, heal
+from network import drop, drop_within, heal
+from pages import Pages
 from plans import pairs
 
 NOTICES = [signal.SIGTERM, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2]
@@ -28,7 +29,8 @@ class Story:
         self.own_disks = 0
         #: Whether the faults stayed within what the store is promised to outlast.
         self.is_promised = True
-        self.stop = None
+        self.stop, self.ended = None, Event()
+        self.pages = Pages(fleet, self.ended)
 
     def tell(self):
         fleet = self.fleet
@@ -40,6 +42,8 @@ class Story:
         self.start_all()
         if not self.has_started(0):
             return False
+        if "--watch" in fleet.options:
+            self.pages.start()
         over = Event()
         sender = Thread(target=self.send_orders, args=[over], daemon=True)
         sender.start()
@@ -57,6 +61,7 @@ class Story:
         over.set()
         sender.join()
         self.end()
+        self.ended.set()
         return True
 
     def start_all(self):
@@ -319,6 +324,14 @@ class Story:
         self.kill_all()
         self.resume()
 
+    def all_wiped(self, _):
+        """A store outlasts all disks, even without --resume, if the paths stay the same."""
+        self.kill_all()
+        for host in range(self.fleet.size):
+            shutil.rmtree(self.fleet.home(host) / "run", ignore_errors=True)
+        self.start_all()
+        self.has_started(0)
+
     def all_on_notice(self, _):
         self.give_notice(self.fleet.alive())
         self.resume()
@@ -360,6 +373,35 @@ class Story:
                 for pid in controllers:
                     os.kill(pid, number)
                 time.sleep(0.3)
+
+    def signal_nodes(self, pids, number):
+        self.fleet.note(number.name, "to the controllers", pids)
+        for pid in pids:
+            with suppress(OSError):
+                os.kill(pid, number)
+
+    def some_nodes(self, host, most):
+        command = self.fleet.hosts[host]
+        pids = sorted(set(command.cell_pids()) - set(command.plant_pids()))
+        return self.dice.sample(pids, min(most, len(pids)))
+
+    def stop_nodes(self, host):
+        for _ in range(6):
+            pids = self.some_nodes(host, self.dice.randint(1, 3))
+            self.signal_nodes(pids, signal.SIGSTOP)
+            time.sleep(self.dice.choice([0.03, 0.08, 0.12, 0.25, 1]))
+            self.signal_nodes(pids, signal.SIGCONT)
+            time.sleep(self.dice.uniform(0, 1))
+
+    def kill_node(self, host):
+        self.signal_nodes(self.some_nodes(host, 1), signal.SIGKILL)
+
+    def lossy_host(self, host):
+        inside, percent = self.fleet.entries[host], self.dice.choice([10, 25, 40, 70, 100])
+        self.fleet.note("datagrams are lost within", host, percent, "percent")
+        drop_within(inside, percent)
+        time.sleep(self.dice.choice([0.15, 1, 6]))
+        heal(inside)
 
     def two_wiped(self, host):
         """More than the hosts' disks outlast. The verdict may be inconclusive, but not wrong."""
