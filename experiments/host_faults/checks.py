@@ -329,6 +329,28 @@ class Record:
             elif line.get("planned") and line["node"] and (line["kind"], line["node"]) not in begun:
                 yield f"shown, but never run: {line}"
 
+    def check_whole_feed(self):
+        """A host 0 that ran from start to end has told each isolation, and none twice."""
+        first, *later = (one for one in self.fleet.runs if one.home.name.endswith("-0"))
+        if later or first.harmed or "promises" not in first.answer:
+            return
+        self.figures["whole feeds"] += 1
+        lines = [line for line in first.feed if line["type"] in ("isolation", "mark")]
+        told = Counter(
+            (line["observer"], line["subject"], line["round"])
+            for line in lines
+            if line["type"] == "isolation"
+        )
+        yield from (f"told {times} times: {key}" for key, times in told.items() if times > 1)
+        pairs = {
+            (line["observer"], line["subject"])
+            for line in lines
+            if line.get("mark", "hijacked") == "hijacked"
+        }
+        for row in self.isolations():
+            if (row["observer"], row["subject"]) not in pairs:
+                yield f"never told: {row}"
+
     def check_shown_breaks(self):
         broken = breaks(self.verdict)
         for line in self.lines:
