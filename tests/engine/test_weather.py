@@ -160,3 +160,11 @@ def test_a_flood_is_lost_datagram_by_datagram():
     for _ in range(1000):
         sky.send(0, b"x", NO_LIE)
     assert len(sky.out) == pytest.approx(500, abs=70)
+
+
+@pytest.mark.parametrize(("first", "then"), [("cut", "restore"), ("restore", "cut")])
+def test_a_cut_and_a_restore_go_by_their_rounds_though_the_first_comes_last(first, then):
+    sky = weather([Event(at=20, do=then, nodes=[A])])
+    passed(sky, range(30))
+    sky.apply(1, Event(at=10, do=first, nodes=[A]))
+    assert bool(passed(sky, [30])) == (then == "restore")

@@ -41,6 +41,49 @@ def test_a_late_load_gives_way_to_one_that_was_planned_for_later(tmp_path):
     assert run.judge().judged == timely.judged
 
 
+LIMIT, LIE = event(100, "limit", "i/0", max_kw=99.0), {"attack": "constant", "share": 0.0}
+FIRST_LIE = event(50, "hijack", "i/0", until=60, **LIE)
+PASSED = {
+    "load": [event(300, "load", "i/0", scale=1.5), event(400, "load", "i/0", scale=3.0)],
+    "cut": [LIMIT, event(300, "restore", "i/0"), event(400, "cut", "i/0")],
+    "restore": [LIMIT, event(300, "cut", "i/0"), event(400, "restore", "i/0")],
+    "reinstate": [
+        FIRST_LIE,
+        event(300, "hijack", "i/0", until=320, **LIE),
+        event(400, "reinstate", "i/0"),
+    ],
+}
+
+
+@pytest.mark.parametrize("do", PASSED)
+def test_but_an_order_that_was_dated_anew_comes_after_the_events_that_passed_it(tmp_path, do):
+    run = calm(tmp_path / "run", *PASSED[do], rounds=700)
+    timely = run.judge()
+    planned_for(run, -1, 250)
+    run.measure("silence", 250, 400, "i/0", detail="order")
+    holds(run)
+    assert (run.judge().promises, run.judge().judged) == (timely.promises, timely.judged)
+
+
+def test_a_hijack_that_runs_on_through_a_late_reinstatement_is_not_undone(tmp_path):
+    lies = FIRST_LIE, event(300, "hijack", "i/0", until=400, **LIE)
+    again = event(401, "hijack", "i/0", **LIE)
+    run = calm(tmp_path / "run", *lies, again, event(400, "reinstate", "i/0"), rounds=600)
+    planned_for(run, 2, 350)
+    planned_for(run, 3, 250)
+    run.measure("silence", 250, 400, "i/0", detail="order")
+    holds(run)
+
+
+def test_nor_is_a_new_mark_due_if_no_lie_followed_that(tmp_path):
+    lies = FIRST_LIE, event(300, "hijack", "i/0", until=400, **LIE)
+    run = calm(tmp_path / "run", *lies, event(400, "reinstate", "i/0"), rounds=600)
+    run.set("events", "event == 1", until=401)
+    planned_for(run, 2, 250)
+    run.measure("silence", 250, 400, "i/0", detail="order")
+    holds(run)
+
+
 def test_an_event_that_came_when_it_was_over_tests_and_excuses_nothing(still):
     judged = still.judge().judged
     still.add_event(300, "trip", "i/0", until=400)

@@ -69,6 +69,7 @@ class Direction:
         self._duplicate = float(scenario.network.duplicate)
         self._undrawn: i64 = 0  # the round that the stream has reached
         self._spike_until: i64 = 0
+        self._restored = -1  # the round of the last `restore`
 
     def apply_events(self, scenario: Scenario) -> None:
         """Of overlapping link events, the worst loss counts and the delays add up."""
@@ -80,11 +81,16 @@ class Direction:
         self.delay = rounds_of(delay_ms, scenario.round_ms)
         self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
 
-    def end_cuts(self) -> None:
-        """Those that have no end of their own."""
+    def end_cuts(self, at: int) -> None:
+        """Those from up to this round that have no end of their own."""
+        self._restored = max(self._restored, at)
         for key, event in list(self.events.items()):
-            if event.do == "cut" and event.until is None:
+            if event.do == "cut" and event.until is None and event.at <= at:
                 del self.events[key]
+
+    def has_ended(self, event: Event) -> bool:
+        """Whether it is a cut that has come only after the `restore` which was to end it."""
+        return event.do == "cut" and event.until is None and event.at < self._restored
 
     def draw(self, round: i64) -> i64:
         """The fate of a round's first datagram, under the events that are now in force."""
@@ -258,8 +264,8 @@ class Weather:
             _, key, slot, event = heappop(self._edges)
             direction = self._directions[slot]
             if event.do == "restore":
-                direction.end_cuts()
-            elif event.active(round):
+                direction.end_cuts(event.at)
+            elif event.active(round) and not direction.has_ended(event):
                 direction.events[key] = event
             else:
                 direction.events.pop(key, None)

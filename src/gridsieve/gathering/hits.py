@@ -189,9 +189,12 @@ class Deliveries:
         """
         event, island = self._events[hit.event], self._island.name
         actor = island if event.kind.target == "plant" else hit.node
+        dated = event.at
         if late := self._prolonged.get(hit.event):
+            if event.goes_by_date and self._came_late(late, island):
+                dated = late.round
             hit.until = late.until if late.until <= self._rounds else None
-            hit.round = max(event.at, self._begun(late, actor))
+            hit.round = max(dated, self._begun(late, actor))
             if event.kind.compromises or event.kind.attacks:  # a part may have run before
                 hit.round = self._homes[hit.node].first_run(event.at, hit.round)
         if hit.event in self._cut_short:
@@ -206,10 +209,12 @@ class Deliveries:
         happened = hit.round < end
         if not happened and event.at < end:
             self._too_late(event, hit.node, hit.round)
+        elif dated > event.at:
+            self._too_late(event, hit.node, dated)
         if event.kind.target in ("operator", "network"):
             links = event.links_on(self._island)
             nodes = event.actors_on(self._island)
-            obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
+            obeyed = [hit.round, *(max(dated, self._obeyed(order, node)) for node in nodes)]
             last = max([*obeyed, *(self._unsure_until(order, node) for node in nodes)])
             first, hit.round = min(obeyed), min(last, end - happened)
             if event.kind.target == "operator" and obeyed[0] < hit.round:
@@ -221,9 +226,12 @@ class Deliveries:
 
     def _begun(self, late: Prolonged, actor: str) -> int:
         """It names the round by which all have it. One that lags may read a late order sooner."""
-        posted = self._posted.get((self._homes[actor], late.event), -1)
         read = self._read.get((actor, late.event), late.round)
-        return min(read, late.round) if posted >= late.round else late.round
+        return min(read, late.round) if self._came_late(late, actor) else late.round
+
+    def _came_late(self, late: Prolonged, actor: str) -> bool:
+        """Else it had the event long before, and a takeover has put that off."""
+        return self._posted.get((self._homes[actor], late.event), -1) >= late.round
 
     def miss(self, hit: Hit) -> None:
         """A crash or a pause did not happen. That is no mystery if its order was not there."""

@@ -93,7 +93,7 @@ class Case:
             else:
                 self.faults.append(one)
         self.add_syncs(np.array(syncs, DELAY))
-        every = sorted([*hits, *_unlogged(self)], key=lambda hit: hit[:3])
+        every = sorted([*_dated(self), *_unlogged(self)], key=lambda hit: hit[:3])
         self.hits = [hit for hit in every if hit.start < self.rounds]
         self.unrun |= {hit.number for hit in every if hit.start >= self.rounds}
 
@@ -176,7 +176,13 @@ class Case:
 
     def conditions(self, start: int, stop: int) -> Conditions:
         """What the events and profiles made of the grid in these rounds."""
-        return conditions(self.settings, self.island, start, stop, self._late)
+        return conditions(self._as_dated, self.island, start, stop, self._late)
+
+    @cached_property
+    def _as_dated(self) -> Scenario:
+        dates = {hit.number: hit.event.at for hit in self.hits}
+        events = [replace(one, at=dates.get(number, one.at)) for number, one in self.events]
+        return replace(self.settings, events=events)
 
     @cached_property
     def _late(self) -> dict[int, range]:
@@ -304,6 +310,18 @@ def _event(scenario: Scenario, number: int, do: str, kind: str | None) -> Event:
         raise ValueError(f"the scenario has no event {number} that is a {do}")
     event = scenario.events[number]
     return replace(event, **{_KIND_KEYS[do]: kind}) if kind and do in _KIND_KEYS else event
+
+
+def _dated(case: Case) -> Iterator[CaseHit]:
+    """An order that goes by its date, and reached its island late, is an event of that round."""
+    came = defaultdict(list)
+    for fault in case.faults:
+        if fault.kind == LATE_ORDER:
+            came[fault.start, fault.node].append(fault.until)
+    for hit in case.hits:
+        dates = [at for at in came.get((hit.event.at, hit.node), ()) if at <= hit.start]
+        is_dated = dates and hit.event.goes_by_date
+        yield hit._replace(event=replace(hit.event, at=max(dates))) if is_dated else hit
 
 
 def _unlogged(case: Case) -> Iterator[CaseHit]:

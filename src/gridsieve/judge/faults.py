@@ -124,9 +124,16 @@ class Faults:
         del self._marks
 
     def cleaned(self, node: int, hijack: CaseHit) -> int:
-        """The round of the reinstatement that undoes a hijack: the first that was due after it."""
+        """The round of the reinstatement that undoes a hijack: the first that was due after it.
+
+        If either of them came late, the hijack may run on through it.
+        """
         later = (one.start for one in self._orders[node] if one.event.at > hijack.event.at)
-        return min(later, default=NEVER)
+        return min((start for start in later if start >= hijack.until), default=NEVER)
+
+    def new_keys(self, node: int) -> list[int]:
+        """When a node was really reinstated, which voids its neighbors' proofs."""
+        return [one.start for one in self._orders[node]]
 
     def forgets(self, node: int, after: int) -> int:
         """The next of its ``fresh_starts``."""

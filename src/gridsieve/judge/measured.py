@@ -20,7 +20,7 @@ COLUMNS = ("kind", "round", "until", "node", "peer", "detail")
 LATE_ORDER = "late order"  # a silence with no peer
 _CAUSES = CAUSES | FORMER_CAUSES
 _WORDS = {kind: meaning.words for kind, meaning in KINDS.items()}
-_WORDS[LATE_ORDER] = "not told of an injected event until it was over"
+_WORDS[LATE_ORDER] = "not told of an injected event in time"
 
 
 class FaultSpan(NamedTuple):

@@ -221,11 +221,11 @@ class OrderPosted(Seen, frozen=True):
 
 
 class Prolonged(Seen, frozen=True):
-    """An event was over before the island could run it. It runs from this round on instead."""
+    """An event runs from this round on: it came too late to last, or to come in its order."""
 
     event: int
     island: int
-    until: int
+    until: int  # ``NEVER`` if it has no end
 
 
 class Broken(OfNode, frozen=True):

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, field, structs
 
 from gridsieve.scenario import limits
 from gridsieve.scenario.attacks import Traits, traits
-from gridsieve.scenario.kinds import KINDS, Kind
+from gridsieve.scenario.kinds import KINDS, RESTORABLE, Kind
 from gridsieve.scenario.limits import SEED
 
 # Bounds are enforced when a file is read. Each is finite, so NaN and infinity fail them too.
@@ -317,6 +317,13 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
         if self.do == "restore":  # of a cut
             return not self.lines
         return not self.kind.moves_grid and self.sensor != "current" and self.attack != "actuator"
+
+    @property
+    def goes_by_date(self) -> bool:
+        """Whether it matters if another event of the same nodes comes before it, or after."""
+        return (
+            self.do == "limit" or not self.kind.lasts or (self.do in RESTORABLE and not self.until)
+        )
 
     def active(self, round: int) -> bool:
         return self.at <= round and (self.until is None or round < self.until)

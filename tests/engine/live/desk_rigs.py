@@ -18,6 +18,7 @@ from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Voter
 from gridsieve.records import log
 from gridsieve.records.payload import Payload
+from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Host, Segment, SegmentKey, Start
 from gridsieve.system.processes import memory_file
 
@@ -124,7 +125,8 @@ class Cell:
 
     def __init__(self, seat, island, round, first, warm_up, states):
         self.logged, self.posted = [], []
-        dispatching = seat.desk.dispatcher([island], self.logged.append, first)
+        (self.state,) = states or [IslandState(island, seat.fleet.model.islands[island])]
+        dispatching = seat.desk.dispatcher({island: self.state}, self.logged.append, first)
         self.dispatcher = seat.fleet.exits.enter_context(dispatching)
         self.clock = clock.SharedClock(descriptor := memory_file("clock", clock.SIZE), True)
         os.close(descriptor)
@@ -133,7 +135,7 @@ class Cell:
         self.go_to(round)
         configs = Mock(order=lambda number, amendments: Posted(number, {island: amendments}, {}))
         if self.dispatcher.has_rounds():
-            self.posted += self.dispatcher.brief(configs, states)
+            self.posted += self.dispatcher.brief(configs)
             warm_up(self.dispatcher)
             self.dispatcher.attach(configs, Mock(clock=self.clock, post=self.posted.append))
 

@@ -105,6 +105,44 @@ def test_an_event_that_is_saved_late_runs_late_and_says_so(fleet, sync_rounds, b
     assert (Prolonged(begins, 0, 1, until) in cell.logged) == (until > 5081)
 
 
+DATED = [
+    *(Event(at=320, do=do, nodes=["isle-1/1"]) for do in ("load", "cut", "restore", "reinstate")),
+    Event(at=320, until=900, do="limit", nodes=["isle-1/1"], max_kw=5.0),
+]
+
+
+@pytest.mark.parametrize("event", DATED, ids=lambda event: event.do)
+@pytest.mark.parametrize(("first", "dated"), [(800, 701), (690, 690), (300, 320)])
+def test_an_order_that_others_may_have_passed_is_dated_anew_for_all_epochs(
+    fleet, event, first, dated
+):
+    """Unless the round in which it came turns out to be void."""
+    (host,) = fleet(1)
+    cell = host.run(1, 700)
+    enter(host, [1], Injected(event))
+    assert cell.events == {0: replace(event, at=701)}
+    (late,) = (one for one in cell.logged if isinstance(one, Prolonged))
+    host.log(1, first, orders=1)
+    heir = host.fleet.join(0)
+    heir.fence(host)
+    heir.take(1)
+    cell.state.prolonged[0] = late
+    cell.state.go_on_from(first, first)
+    again = heir.run(1, first - 1, first, states=[cell.state])
+    assert len(again.posted) == 1 and again.events == {0: replace(event, at=dated)}
+    known = [*cell.state.prolonged.values(), *again.logged]
+    assert [one.round for one in known if isinstance(one, Prolonged)] == [dated] * (dated > 320)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reinstatement has passed it")
+def test_a_hijack_that_comes_after_the_reinstatement_which_was_to_end_it_still_runs(fleet):
+    node = {"nodes": ["isle-1/0"]}
+    (host,) = fleet(1, replace(MODEL, events=[Event(at=520, do="reinstate", **node)]))
+    cell = host.run(1, 700)
+    enter(host, [1], Injected(Event(at=320, until=520, do="hijack", attack="random", **node)))
+    assert cell.events[1].active(701)
+
+
 @pytest.mark.parametrize(("cleaned", "until"), [(90, 60), (110, 110), (200, 120)])
 def test_a_hijack_that_runs_late_does_not_outlast_a_reinstatement(fleet, cleaned, until):
     (host,) = fleet(1)
@@ -271,3 +309,13 @@ def test_a_liar_gets_the_rounds_that_a_takeover_has_taken(fleet, rounds, counted
     state = IslandState(1, host.fleet.model.islands[1])
     state.go_on_from(first, counted)
     assert heir.run(1, first, first, states=[state]).events[0].until == until
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reinstatement has passed it")
+def test_also_if_its_reinstatement_was_due_in_those_rounds(fleet):
+    node = {"nodes": ["isle-1/1"]}
+    lie = Event(at=1180, until=1183, do="hijack", attack="garbage", **node)
+    (host,) = fleet(1, replace(MODEL, events=[lie, Event(at=1195, do="reinstate", **node)]))
+    state = IslandState(1, host.fleet.model.islands[1])
+    state.go_on_from(1200, 1170)
+    assert 0 in host.run(1, 1200, 1200, states=[state]).events

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.measured import Witnesses, measure
 from gridsieve.records.agenda import Agenda
+from gridsieve.records.faults import Fault
 from gridsieve.records.history import Life, Track
 from gridsieve.records.observations import (
     Continued,
@@ -34,6 +35,7 @@ from gridsieve.runfolder import tables
 from gridsieve.runfolder.blackholes import BlackHole
 from gridsieve.runfolder.series import Gaps
 from gridsieve.scenario.model import Event
+from gridsieve.system.rounds import NEVER
 from gridsieve.system.spans import Spans
 
 ROUNDS = 1000
@@ -346,6 +348,15 @@ def test_a_plant_that_lags_begins_a_late_event_as_it_reads_it(posted, read, begi
     seen = OrderPosted(posted, 0, 0), OrdersRead(read, "isle-0", 0), Prolonged(620, 0, 0, 720)
     found = derive(life(0, *seen), events=[event], injected=[0])
     assert rounds_of(found) == [(0, begins, 720)]
+
+
+@pytest.mark.parametrize("do", ["load", "cut", "reinstate"])
+def test_one_that_goes_by_its_date_begins_in_its_new_round_which_is_recorded(do):
+    seen = OrderPosted(620, 0, 0), *(OrdersRead(617, name, 0) for name in ("isle-0", A))
+    lives = life(0, *seen, Prolonged(620, 0, 0, NEVER)), life(1, obeyed(620, 0))
+    found = derive(*lives, events=[{"at": 500, "do": do, "nodes": [A]}], injected=[0])
+    assert rounds_of(found) == [(0, 620, None)]
+    assert found.faults == [Fault(500, 620, A, None, "silence", "order")]
 
 
 @pytest.mark.parametrize("injected", [[], [0]])

@@ -87,7 +87,7 @@ class Cell(PartThread):
         self._recorder.key_seed = part.key(key_seed.PURPOSE)
         key_seed.keep(part.folder, self._recorder.key_seed)
         self._recorder.add(*restored.found)
-        dispatching = host.desk.dispatcher(part.islands, self._recorder.add, first)
+        dispatching = host.desk.dispatcher(restored.states, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)
         copies = 1 if self._seat.alone else _COPIES
         if self._dispatcher.has_rounds() and not self._has_room(part, epochs, first, copies):
@@ -127,7 +127,7 @@ class Cell(PartThread):
         self._until(crew.has_ports, self._check_start)
         ports = [startup.ports, *crew.ports()]
         configs = Configs(part, ports, restored.left_off)
-        early = self._dispatcher.brief(configs, restored.states.values())
+        early = self._dispatcher.brief(configs)
         crew.spawn(ports)
         with self._seat.starting_plug_ins():
             spawn = partial(startup.spawn, configs, early)
@@ -207,8 +207,10 @@ class Cell(PartThread):
 
     def _cut(self, rounds: int) -> None:
         self._count(rounds)
+        reports = self._reports("running", False)  # first, so that the frames have all it obeyed
         frames, is_checkpoint = self._recorder.cut(self._rounds)
-        self._outbox.put(self, Piece(frames, self._reports("running", is_checkpoint)))
+        reports = [one._replace(checkpoint=is_checkpoint) for one in reports]
+        self._outbox.put(self, Piece(frames, reports))
 
     def _await_helpers(self, rounds: int, has_failed: bool) -> None:
         """For their last records. One that is cut off may come back."""

@@ -30,6 +30,7 @@ from gridsieve.records import orders, store
 from gridsieve.records.info import PublicKeys, RunInfo, as_json
 from gridsieve.records.observations import Observation
 from gridsieve.records.orders import End, Stop
+from gridsieve.records.saved import IslandState
 from gridsieve.runfolder import key_seed
 from gridsieve.scenario import model
 from gridsieve.scenario.model import Scenario
@@ -94,14 +95,14 @@ class Desk:
 
     @contextmanager
     def dispatcher(
-        self, islands: list[int], add: Callable[[Observation], None], first: int
+        self, states: dict[int, IslandState], add: Callable[[Observation], None], first: int
     ) -> Iterator[Dispatcher]:
         """For a cell of this host's islands that begins in this round."""
         ledger = self._seat.ledger
-        spans = {number: ledger.islands[number].spans for number in islands}
+        spans = {number: ledger.islands[number].spans for number in states}
         done = {number: own[-1].reached.orders if own else 0 for number, own in spans.items()}
         scenario, lock = self._scenario, self._lock
-        dispatcher = Dispatcher(scenario, self._book, lock, done, add, first, self._lead)
+        dispatcher = Dispatcher(scenario, self._book, lock, done, states, add, first, self._lead)
         with lock:
             self._book.read(ledger)
             self._dispatchers.append(dispatcher)

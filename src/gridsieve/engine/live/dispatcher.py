@@ -1,7 +1,7 @@
 """Has the workers of one cell obey the ledger's orders."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from threading import RLock
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from gridsieve.records.observations import Observation, OrderPosted, Prolonged
 from gridsieve.records.orders import End, Stop
 from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event, Scenario
-from gridsieve.system.rounds import TIMELY_ROUNDS
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
@@ -45,7 +45,8 @@ class _Running(NamedTuple):
 class Dispatcher:
     """Safe for any thread. ``lock`` guards the book too, and ``add`` logs observations.
 
-    ``done`` has, by island, how many of its orders were obeyed in earlier epochs.
+    ``done`` has, by island, how many of its orders were obeyed in earlier epochs, and ``states``
+    what those have left.
     """
 
     def __init__(
@@ -54,6 +55,7 @@ class Dispatcher:
         book: OrderBook,
         lock: RLock,
         done: dict[int, int],
+        states: Mapping[int, IslandState],
         add: Callable[[Observation], None],
         first: int,
         lead: int,
@@ -62,16 +64,14 @@ class Dispatcher:
         self.expects_events = False  # somebody has asked for its round, to date one
         self.forward: Forward = lambda number, amendments: None  # to the cell's helpers
         self._book, self._lock, self._done, self._add = book, lock, done, add
-        self._first, self._rounds, self._lead = first, scenario.rounds, lead
+        self._states, self._first, self._rounds, self._lead = states, first, scenario.rounds, lead
         self._names = {number: scenario.islands[number].name for number in done}
         self._running: _Running | None = None
         self._reached: int | None = None  # after the last round
         self._taken = 0  # of the book's orders
         self._obeyed = dict.fromkeys(done, 0)
         self._posted: dict[int, int] = {}  # by event: the round from which the workers have it
-        self._prolonging: set[tuple[int, int]] = (
-            set()
-        )  # the events and islands that it has prolonged
+        self._prolonging = set[tuple[int, int]]()  # the events and islands that it has moved
         self._least_end = 0  # that lets each event begin
         self._early: list[tuple[int, list[Amendment]]] = []  # for workers that are yet to start
 
@@ -82,11 +82,11 @@ class Dispatcher:
             ends = (self._end(stop, self._first) for stop in self._book.stops)
             return min(ends, default=self._rounds) > self._first
 
-    def brief(self, configs: Configs, states: Iterable[IslandState]) -> list[Order]:
+    def brief(self, configs: Configs) -> list[Order]:
         """The events so far. They may be many, so they are made ready before the clock is set."""
         with self._lock:
             early, self._early = [*self._early, *self._take(self._first)], []
-            for state in states if self._first else ():
+            for state in self._states.values() if self._first else ():
                 early += self._overdue(state)
         for number, amendments in early:
             self.forward(number, amendments)
@@ -180,10 +180,28 @@ class Dispatcher:
             parts = event.by_island()
             for island in self._names.keys() & entered.islands:
                 if part := parts.get(self._names[island]):
-                    if number == entered.number and self._is_new(island):
+                    if number == entered.number and part.goes_by_date:
+                        part = self._dated(part, number, island, soonest)
+                    elif number == entered.number and self._is_new(island):
                         part = self._late(part, number, island, soonest)
                     amendments.append(Amendment(number, number, part))
         return amendments
+
+    def _dated(self, event: Event, number: int, island: int, soonest: int) -> Event:
+        """One that comes late is an event of the round in which it came, in later epochs too."""
+        known = self._states[island].prolonged
+        late = known.get(number)
+        if self._is_new(island) or (late and late.round >= soonest):  # that round is void
+            known.pop(number, None)
+            if not event.at < soonest < self._rounds:
+                return event
+            if (until := event.until or NEVER) <= soonest:
+                until = min(soonest + until - event.at, self._rounds)
+            self._add(late := Prolonged(soonest, number, island, until))
+        if late is None:
+            return event
+        self._prolonging.add((number, island))
+        return replace(event, at=late.round, until=event.until and late.until)
 
     def _late(self, event: Event, number: int, island: int, soonest: int) -> Event:
         """One that comes when it is over runs for as long as it was to last."""

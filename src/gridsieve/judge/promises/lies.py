@@ -15,7 +15,8 @@ class LinkOfLiar:
         """``bound`` says in which stretches the promise binds the neighbor."""
         self.hijack, self.edge, self.key = hijack, edge, (hijack.hit.number, edge)
         self.observer = int(setting.graph.observer[edge])
-        self.fresh_starts = setting.faults.fresh_starts(self.observer)
+        voided = (at for at in setting.faults.new_keys(hijack.node) if at < hijack.cleaned)
+        self.fresh_starts = sorted({*setting.faults.fresh_starts(self.observer), *voided})
         self._timeline, self._bound = setting.timeline, bound
 
     def connected(self, chunk: Chunk) -> Array:

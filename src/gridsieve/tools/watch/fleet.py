@@ -192,7 +192,7 @@ class FleetView:
     def _as_run(self, index: int, island: int, event: Event) -> Event | None:
         """With the rounds that it has on this island. None if the island has not got it."""
         if late := self._prolonged.get((index, island)):
-            return replace(event, at=late.round, until=late.until)
+            return replace(event, at=late.round, until=event.until and late.until)
         orders = self._agenda.orders
         if not (count := bisect_right(orders, index)):
             return event
