@@ -69,6 +69,22 @@ def test_one_of_a_void_round_is_never_told(hosts, first_round, told):
     assert [one.round for one in first.told(Isolated)] == told
 
 
+def test_nor_if_a_failed_read_lets_the_next_epoch_be_told_first(hosts, monkeypatch):
+    def segment(writer, number, real=hosts[0].segment):
+        if writer == second.writer:
+            raise ConnectionError("Please reduce your request rate.")
+        return real(writer, number)
+
+    first, second, third = hosts
+    second.log(1, 100, isolation(90), isolation(105))
+    take_over(third, second, 100)
+    third.log(1, 300)
+    with monkeypatch.context() as patch:
+        patch.setattr(first, "segment", segment)
+        assert first.told(Isolated) == [] != first.told(Mishap)
+    assert first.told(Isolated) == [isolation(90)]
+
+
 def test_a_takeover_is_told_and_each_planned_fault_once_by_the_host_that_ran_it(hosts):
     first, second, third = hosts
     second.log(1, 120)

@@ -39,6 +39,8 @@ _IDLE_S: Final = 0.15  # between two readings of another host's log
 _READING_S: Final = 0.01  # and at least so long for each, however many hosts there are
 _PATIENCE_S: Final = 0.05  # a log that takes longer to read is left for the next poll
 
+_Shown = Isolated | Marked | Excursion
+
 
 class Look(Struct):
     first: int  # segment
@@ -183,7 +185,7 @@ class Follower:
         self._logs, self._wants, self._with_rows = logs, wants, with_rows
         self._numbers = {island.name: number for number, island in enumerate(scenario.islands)}
         self._followed: dict[str, _Log] = {}
-        self._held: dict[int, list[Isolated | Marked | Excursion]] = defaultdict(list)  # by island
+        self._held: dict[tuple[int, int], list[_Shown]] = defaultdict(list)  # by island and epoch
         self._readers = ThreadPoolExecutor(_READERS, "glances")
 
     def close(self) -> None:
@@ -267,21 +269,24 @@ class Follower:
                 yield progress
 
     def _counted(self, glance: Glance) -> Glance:
-        new = list(self._new(glance))
+        """Each epoch's rounds count by its own progress, as its log may be read after the next."""
+        new, counted = list(self._new(glance)), list[_Shown]()
         for progress in new:
-            known, held = self.progress.get(progress.island), self._held[progress.island]
+            known = self.progress.get(progress.island)
             if known is not None and known.epoch != progress.epoch:
-                held[:] = [one for one in held if one.round < progress.first_round]
+                held = self._held.pop((known.island, known.epoch), [])
+                counted += (one for one in held if one.round < progress.first_round)
             self.progress[progress.island] = progress
+        told: dict[int, list[_Shown]] = defaultdict(list)  # by island
         for excursion in glance.excursions:
-            self._held[excursion.island].append(excursion)
+            told[excursion.island].append(excursion)
         for mark in glance.marks:
-            self._held[self._numbers[mark.node.partition("/")[0]]].append(mark)
-        counted: list[Isolated | Marked | Excursion] = []
-        for island in {progress.island for progress in glance.progress}:
-            rounds, held = self.progress[island].rounds, self._held[island]
-            counted += (one for one in held if one.round < rounds)
-            held[:] = [one for one in held if one.round >= rounds]
+            told[self._numbers[mark.node.partition("/")[0]]].append(mark)
+        for progress in glance.progress:
+            held = self._held[progress.island, progress.epoch]
+            held += told[progress.island]
+            counted += (one for one in held if one.round < progress.rounds)
+            held[:] = [one for one in held if one.round >= progress.rounds]
         marks = [one for one in counted if not isinstance(one, Excursion)]
         excursions = [one for one in counted if isinstance(one, Excursion)]
         return replace(glance, progress=new, marks=marks, excursions=excursions)
