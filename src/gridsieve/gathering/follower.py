@@ -14,9 +14,10 @@ from gridsieve.gathering.conclusion import Conclusion, Outcome
 from gridsieve.gathering.copies import Disk
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.history import Logged
-from gridsieve.gathering.island import IslandResult, feed, record, shares
+from gridsieve.gathering.island import IslandResult, feed, shares
 from gridsieve.gathering.judged import SETTLING_ROUNDS, JudgePass
 from gridsieve.gathering.logs import Logs
+from gridsieve.gathering.marks import Marks
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.thinning import Thinner
 from gridsieve.ledger.state import Ledger
@@ -46,6 +47,7 @@ class Follower:
         self._folder, self._logs = folder, Logs(folder, only)
         self._passes: dict[int, JudgePass] = {}
         self._course: Course | None = None
+        self._marks: Marks | None = None  # once an outcome may need them
         self._reached: dict[StreamId, int] = {}  # rounds, at the last step
         self._closed: set[int] = set()
         self._told: set[tuple[int, str]] = set()
@@ -97,8 +99,7 @@ class Follower:
     def outcomes(self, numbers: list[int]) -> dict[int, bytes]:
         """Of islands whose every segment is in the folder."""
         self._update()
-        has_company = len({writer.name for writer in self.ledger.writers.values()}) > 1
-        found = self.close(numbers, with_records=has_company)
+        found = self.close(numbers, with_records=self._has_company())
         return {number: outcome.encode() for number, outcome in found.items()}
 
     def conclude(self) -> Conclusion:
@@ -109,7 +110,7 @@ class Follower:
     def close(
         self, numbers: list[int], disks: Sequence[Disk] = (), *, with_records: bool = False
     ) -> dict[int, Outcome]:
-        """The records are read from the log again, as they grow with the run."""
+        """An outcome needs its records if the island's log may not come to the run's folder."""
         self._update()
         course, judged = self._read(self._logs.unfolded()), self.judged
         rows = sum(
@@ -118,19 +119,20 @@ class Follower:
         )
         count = min(self._workers or pools.cores(), 1 + max(rows, 0) // _ROWS_PER_WORKER)
         tasks = shares(course, numbers, count)
-        done = list(pools.each(lambda task: self._close(task, course, disks), tasks, count))
+        closed = pools.each(lambda task: self._close(task, course, disks), tasks, count)
+        done = [one for own in closed for one in own]
         for number in numbers:
             self._passes.pop(number, None)
         self._closed.update(numbers)
         records = {}
         if with_records:
-            records = record(course, numbers, log.index([self._folder]), disks, self._workers)[1]
+            stores = {result.number: own for result, own in done}
+            records = self._kept_marks().records(course, stores)
         assert isinstance(course.history, Logged)
         runs, events = course.history.runs, course.event_numbers
         return {
             (at := result.number): Outcome(result, runs[at], len(events[at]), records.get(at))
-            for results in done
-            for result in results
+            for result, _ in done
         }
 
     @cached_property
@@ -145,6 +147,17 @@ class Follower:
         for entry in self._logs.unseen if self._scenario.disk_budget_gb else ():
             self._thinner.see(entry)
         update_ledger(self._folder, self.ledger)
+        if self._marks is not None:
+            self._marks.add(self._logs.unseen)
+        elif self._has_company():
+            self._kept_marks()
+
+    def _has_company(self) -> bool:
+        return len({writer.name for writer in self.ledger.writers.values()}) > 1
+
+    def _kept_marks(self) -> Marks:
+        self._marks = self._marks or Marks(log.index([self._folder]).values())
+        return self._marks
 
     def _read(self, outlines: Outlines) -> Course:
         engine = "live" if self.ledger.entries else "virtual"
@@ -164,7 +177,8 @@ class Follower:
 
     def _close(
         self, numbers: list[int], course: Course, disks: Sequence[Disk]
-    ) -> list[IslandResult]:
+    ) -> list[tuple[IslandResult, dict[str, bytes]]]:
+        """Each with its controllers' stores."""
         done: dict[int, IslandResult] = {}
         while numbers:
             for group in self._groups(numbers, course):
@@ -172,7 +186,7 @@ class Follower:
                     pass
                 done |= {one.number: one.close(disks) for one in group if not one.stale}
             numbers = [number for number in numbers if _is_spoiled(self._passes[number])]
-        return list(done.values())
+        return [(result, self._passes[number].stores) for number, result in done.items()]
 
     def _all_go_on(self, numbers: list[int], course: Course) -> bool:
         """Whether each has a pass whose facts still stand, so that it needs none that is folded."""

@@ -73,7 +73,7 @@ class Pass(ABC):
         self._island = course.scenario.islands[number]
         self._block = series.block_rounds(self._island)
         self._rows = IslandRows(self._island, course.live, course.published.islands.get(number))
-        self._stores: dict[str, bytes] = {}  # by node, once it is closed
+        self.stores: dict[str, bytes] = {}  # by node, once it is closed
         self._reach: dict[StreamId, int] = {}  # the round after its last row or note
         # By controller and stream: the newest segment's number and rounds, and the store.
         self._images: dict[tuple[int, StreamId], tuple[int, int, bytes]] = {}
@@ -131,7 +131,7 @@ class Pass(ABC):
         lost = self._choose_stores(disks)
         measured = course.measure(number, self._rows.gaps(rounds))
         measured.faults[:0] = long_spikes(course.parts[number], rounds)
-        unlisted = course.history.unlisted(number, self._stores.values())
+        unlisted = course.history.unlisted(number, self.stores.values())
         return IslandResult(number, measured, unlisted, lost)
 
     @property
@@ -201,7 +201,7 @@ class Pass(ABC):
                 case copies.Lost(name, digest):
                     lost[name] = digest
                 case bytes(image):
-                    self._stores[node] = image
+                    self.stores[node] = image
         return lost
 
 
@@ -213,7 +213,7 @@ class RecordPass(Pass):
         if out is None:  # it then lays out no rows, and gives only marks and first lies
             self._block = NEVER
             self._rows = IslandRows(self._island, course.live, Tabled(course.rounds(number)))
-        self.records = IslandRecords(lies=self._rows.lies, stores={} if out else self._stores)
+        self.records = IslandRecords(lies=self._rows.lies, stores={} if out else self.stores)
         self.records.keys = course.history.keys.of(self._island.name, self._island.nodes)
         self.needs_rows = out is not None
         self._out = out
@@ -226,7 +226,7 @@ class RecordPass(Pass):
         result = super().close(disks)
         if self._out and self._tables:
             self._tables.finish(self._rows.traced)
-            copies.write(self._out, self._stores)
+            copies.write(self._out, self.stores)
         return result
 
     def _pass_on(self, batches: Batches) -> None:

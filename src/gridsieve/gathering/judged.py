@@ -228,7 +228,7 @@ class JudgePass(Pass):
         case.add(hits, fault_spans(found.faults))
         keys = course.history.keys.nodes
         case.keys = {node: bytes.fromhex(keys[node]) for node in case.island.nodes if node in keys}
-        case.leaves_out, case.stores = self._leaves_out, self._stores
+        case.leaves_out, case.stores = self._leaves_out, self.stores
         return case
 
 

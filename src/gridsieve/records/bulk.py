@@ -126,6 +126,10 @@ def thinned(data: memoryview) -> list[tuple[int, int, int]]:
     return msgspec.msgpack.decode(data, type=_Bulk).thinned
 
 
+def marks(data: memoryview) -> list[tuple[int, bytes]]:
+    return msgspec.msgpack.decode(packing.expand(_bounded(data).rest), type=_Rest).notes
+
+
 def tapes(data: memoryview) -> _Tapes:
     return _tapes(msgspec.msgpack.decode(data, type=_Bulk))
 

@@ -350,6 +350,11 @@ def thinned(frame: bytes) -> list[tuple[int, int, int]]:
     return bulk.thinned(memoryview(frame)[_START + _head(frame).outline_bytes :])
 
 
+def marks(frame: bytes) -> list[tuple[int, bytes]]:
+    """The notes in JSON, each after its island, without unpacking any rows."""
+    return bulk.marks(memoryview(frame)[_START + _head(frame).outline_bytes :])
+
+
 def tapes(frame: bytes) -> list[tuple[int, int, bytes]]:
     """The segment's, without unpacking anything else."""
     found = _head(frame)
