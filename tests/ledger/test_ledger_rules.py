@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 from zlib import crc32
 
 import fleets
@@ -10,6 +11,7 @@ import virtual_time
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
+from msgspec.structs import replace
 from simulated_machines import Disk
 from virtual_time import now
 
@@ -274,6 +276,39 @@ def test_every_host_can_be_replaced_in_turn_and_each_segment_can_still_be_read(c
             }
 
     virtual_time.run(replace_all())
+
+
+def test_segments_whose_votes_were_left_unfinished_can_be_fetched_side_by_side():
+    async def fetch():
+        async with fleets.fleet("one", 3) as world:
+            await asyncio.sleep(2.0)
+            log = world.processes[world.hosts[0]].id
+            names = [Name(log, number) for number in range(4)]
+            for disk in world.disks.values():
+                for key in (key for key in disk.registers if key[1] in names):
+                    disk.registers[key] = replace(disk.registers[key], chosen=False)
+            world.weather.delay_s = 0.0
+            store = world.stores[world.processes[world.hosts[1]]]
+            found = await asyncio.gather(*map(store.fetch, names))
+            assert found == [world.audit.values[name] for name in names]
+
+    virtual_time.run(fetch())
+
+
+def test_an_empty_disk_copies_a_log_that_it_has_seen_before_anybody_has_fenced_that():
+    async def repair():
+        async with fleets.fleet("one", 3) as world:
+            await asyncio.sleep(3.0)
+            old = world.processes[host := world.hosts[0]]
+            world.disks[host] = disk = Disk(world.new_id())
+            with mock.patch.object(Member, "_fence", side_effect=TimeoutError):
+                world.kill(old, 0.0)
+                await asyncio.sleep(3.0)
+            assert {Name(old.id, number) for number in range(8)} <= {
+                name for (_, name), register in disk.registers.items() if register.chosen
+            }
+
+    virtual_time.run(repair())
 
 
 def test_two_neighbors_lost_at_once_cost_their_islands_but_no_shown_break():

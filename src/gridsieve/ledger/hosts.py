@@ -69,7 +69,7 @@ class HostsStore(Store):
         self._ballot = 0  # the highest number that was used or seen here
         self._untried: dict[str, int] = {}  # by own log: the first segment never proposed
         self._newest: dict[str, tuple[int, list[Voter]]] = {}  # by log: a number, and its voters
-        self._unfinished: dict[str, tuple[int, Ballot]] = {}  # by series: the last such vote seen
+        self._unfinished: dict[Name, Ballot] = {}  # the last such vote seen
         self._exist: dict[str, int] = {}  # by log: so many segments are known to be chosen
         self._copied: dict[str, int] = {}  # by log: so many are known to be on this disk
         self._to_keep: tuple[int, list[str]] = 0, []  # the logs, as of so many entries
@@ -88,7 +88,7 @@ class HostsStore(Store):
             self._failure = error
             raise
         if isinstance(request, Accept) and request.run == self._run(name):
-            self._exist[name.series] = max(self._exist.get(name.series, 0), name.number)
+            self._learn_of(name)
         is_needed = isinstance(request, Read | Prepare) or (
             isinstance(request, Accept) and register.chosen
         )
@@ -136,13 +136,15 @@ class HostsStore(Store):
 
     async def repair(self) -> None:
         """Copy what this host is to keep, and lacks. To be called again and again."""
-        logs = deque(self._logs_to_keep())
+        logs, before = deque[str](), None
 
         async def work() -> None:
             while logs:
                 await self._repair(logs.popleft())
 
-        await asyncio.gather(*(work() for _ in range(KEEPERS)))
+        while before != (before := dict(self._copied)):  # it may have learned of more meanwhile
+            logs.extend(self._logs_to_keep())
+            await asyncio.gather(*(work() for _ in range(KEEPERS)))
 
     def needs(self, host: str) -> bool:
         """Whether this host has yet to move its log's votes, or copy logs, before that one goes."""
@@ -171,6 +173,10 @@ class HostsStore(Store):
             if not all(await asyncio.gather(*(copy(Name(log, one)) for one in numbers))):
                 return
             self._copied[log] = numbers.stop
+
+    def _learn_of(self, name: Name) -> None:
+        """A series has no holes, so all names before it are chosen."""
+        self._exist[name.series] = max(self._exist.get(name.series, 0), name.number)
 
     def _run(self, name: Name) -> str:
         return run_of(name, self._ledger.start.author if self._ledger.entries else "")
@@ -215,6 +221,8 @@ class HostsStore(Store):
 
     async def _note(self, name: Name, chosen: Value) -> bytes:
         """Every host keeps the entries that it reads, so it has them before it can be a voter."""
+        self._unfinished.pop(name, None)
+        self._learn_of(name)
         if name.series == LEDGER:
             await self._ask_own_disk(Copy(self._run(name), name, chosen))
         elif name.number >= self._newest.get(name.series, (0, []))[0]:
@@ -300,11 +308,8 @@ class HostsStore(Store):
             return chosen
         if (highest := _highest(replies)).value is None:
             return None
-        seen_before, self._unfinished[name.series] = (
-            self._unfinished.get(name.series),
-            (name.number, highest.accepted),
-        )
-        if seen_before == self._unfinished[name.series]:  # else its proposer may still be at work
+        seen_before, self._unfinished[name] = self._unfinished.get(name), highest.accepted
+        if seen_before == highest.accepted:  # else its proposer may still be at work
             with suppress(OSError):
                 return await self._propose(name, highest.value, is_first_try=False)
         return None
