@@ -135,7 +135,8 @@ def concluded(plan, hosts):
         return entries.Segment([], Payload(outcomes=outcomes).encode())
 
     hosts[0].book.end().strand_the_rest().save(hosts[0].folder)
-    payload = conclusion.conclude(plan, ledger, segment, hosts[0].judge.outcomes)
+    conclusion.read_outcomes(ledger, segment, logged := {})
+    payload = conclusion.conclude(plan, ledger, logged, hosts[0].judge.outcomes)
     ledger.apply(entries.Verdict(next(ledger.live()).id, payload))
     for host in hosts:
         hosts[0].book.save(host.folder)

@@ -1,6 +1,7 @@
 """The owners' outcomes give one verdict, and their rows can come later, island by island."""
 
 import shutil
+from unittest import mock
 
 import pytest
 from follow_rigs import Host, concluded
@@ -114,6 +115,23 @@ def test_an_island_that_was_taken_over_is_judged_whole_and_the_verdict_says_so(t
     assert "saved, and 1 of its islands went on from round 1100 on h0" in str(found.verdict.notes)
 
 
+def test_an_outcome_has_all_marks_without_another_reading_of_its_log(tmp_path):
+    fleet = Fleet(tmp_path, 6000).run((6000, "finished"), (5000, None))
+    later = own_island(fleet.plan, 1, range(5000, 6000), host=0)
+    fleet.first.take_all([*fleet.second.frames, *fleet.second.frames[:3], *later])
+    with (
+        mock.patch.object(log, "head", wraps=log.head) as checked,
+        mock.patch.object(log, "parcels", wraps=log.parcels) as unpacked,
+    ):
+        outcome = Outcome.decode(fleet.first.judge.outcomes([1])[1])
+    assert checked.call_count + unpacked.call_count < 120  # of its 240 segments
+    assert [row["round"] for one in outcome.records.verdicts for row in one.to_pylist()] == [
+        0,
+        5000,
+    ]
+    assert outcome.records.stores.keys() == {"reef/a", "reef/b"}
+
+
 def test_a_log_that_the_ledger_has_given_up_does_not_count_though_it_turns_up(tmp_path):
     fleet = Fleet(tmp_path).run((1000, "finished"), (900, None))
     shown = msgpack.encode(Broken(300, "reef/a", "reef", "safe", "it was unsafe"))
@@ -124,15 +142,28 @@ def test_a_log_that_the_ledger_has_given_up_does_not_count_though_it_turns_up(tm
     assert "safe was announced as broken on reef in round 300" in str(found.verdict.inconclusive)
 
 
+def test_an_island_whose_log_is_given_up_is_not_said_to_have_run_no_round(tmp_path):
+    """As when its last segment is damaged, so that nobody can fence it."""
+    fleet = Fleet(tmp_path, open_ended=True).run((1000, "asked"), (900, None))
+    reasons = fleet.conclude([fleet.first]).verdict.inconclusive
+    assert "no log that counts has a round of reef" in reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no round waits for the store")
+def test_an_event_that_its_owner_reads_only_after_the_last_round_is_run(tmp_path):
+    fleet = Fleet(tmp_path).run()
+    fleet.book.inject(scenarios.read_event('{do = "trip", nodes = ["isle/a"]}', fleet.plan, 500))
+    assert "trip at round 500" not in str(fleet.conclude().verdict.inconclusive)
+
+
 def test_an_outcome_that_was_made_before_an_event_was_entered_is_made_again(tmp_path):
     fleet = Fleet(tmp_path).run()
     early = fleet.first.judge.outcomes([0]) | fleet.second.judge.outcomes([1])
     event = scenarios.read_event('{do = "trip", nodes = ["isle/a"]}', fleet.plan, 990)
     fleet.book.inject(event).end().save(fleet.out)
     last = entries.Segment([], Payload(outcomes=early).encode())
-    payload = conclusion.conclude(
-        fleet.plan, fleet.book.ledger, lambda *_: last, fleet.first.judge.outcomes
-    )
+    conclusion.read_outcomes(fleet.book.ledger, lambda *_: last, logged := {})
+    payload = conclusion.conclude(fleet.plan, fleet.book.ledger, logged, fleet.first.judge.outcomes)
     found = Conclusion.decode(payload)
     assert [(at, Outcome.decode(one).events) for at, one in found.outcomes.items()] == [(0, 1)]
     fleet.assert_as_gathered(found)

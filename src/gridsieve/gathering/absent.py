@@ -25,7 +25,7 @@ from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.sources import Sources
 from gridsieve.judge.verdict import Verdict
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import Damaged
+from gridsieve.ledger.store import Damaged, NoMajority
 from gridsieve.legacy.hostlogs import run as old_runs
 from gridsieve.legacy.hostlogs.segment import with_rounds
 from gridsieve.records import log
@@ -77,8 +77,10 @@ def seal(
     """
     assert ledger.verdict is not None
     concluded = Conclusion.decode(ledger.verdict.payload)
-    outcomes = conclusion.logged_outcomes(ledger, segments)
-    outcomes |= {number: Outcome.decode(data) for number, data in concluded.outcomes.items()}
+    outcomes = {number: Outcome.decode(data) for number, data in concluded.outcomes.items()}
+    conclusion.read_outcomes(ledger, segments, outcomes)
+    if len(outcomes) < len(planned.islands):
+        raise SimulatorError("the run's store has lost an outcome that its verdict rests on")
     if bare := [number for number, one in outcomes.items() if one.records is None]:
         found, entries = sources.find(folder, parts)
         course = Course(found.history(planned))
@@ -94,13 +96,14 @@ def seal(
 
 
 def _logged_files(ledger: Ledger, segments: Segments) -> dict[str, bytes]:
-    """The scenario and the user's code, as the first island's owner began with them."""
+    """The scenario and the user's code, which each epoch of the first island logs as it begins."""
     for span in ledger.islands[0].spans:
-        for number in span.segments:
-            with suppress(Damaged):
-                for frame in Payload.decode(segments(span.writer, number).payload).frames:
-                    if (start := log.outline(frame).start) and start.files:
-                        return start.files
+        with suppress(FileNotFoundError, NoMajority):  # that log is lost
+            for number in span.segments:
+                with suppress(Damaged):
+                    for frame in Payload.decode(segments(span.writer, number).payload).frames:
+                        if (start := log.outline(frame).start) and start.files:
+                            return start.files
     return {}
 
 

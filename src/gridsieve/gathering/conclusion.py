@@ -71,11 +71,11 @@ class Conclusion(Struct):
 def conclude(
     planned: Scenario,
     ledger: Ledger,
-    segments: Segments,
+    logged: Mapping[int, Outcome],
     judge_here: Callable[[list[int]], dict[int, bytes]],
 ) -> bytes:
     """Of a run that is over. ``judge_here`` gives the outcomes that no owner has logged."""
-    outcomes = logged_outcomes(ledger, segments)
+    outcomes = dict(logged)
     counts = list(map(len, event_numbers(summary.agenda(planned, ledger)[1])))
     lacking = [
         number
@@ -88,8 +88,8 @@ def conclude(
     return Conclusion(found.verdict, found.info, added).encode()
 
 
-def logged_outcomes(ledger: Ledger, segments: Segments) -> dict[int, Outcome]:
-    """Of the islands that have ended."""
+def read_outcomes(ledger: Ledger, segments: Segments, found: dict[int, Outcome]) -> None:
+    """Add those that ``found`` lacks of the islands that have ended."""
 
     @cache
     def outcomes(writer: str, number: int) -> dict[int, bytes]:
@@ -97,14 +97,12 @@ def logged_outcomes(ledger: Ledger, segments: Segments) -> dict[int, Outcome]:
             return Payload.decode(segments(writer, number).payload).outcomes
         return {}
 
-    found = {}
     for number, island in enumerate(ledger.islands):
-        if island.ended:
+        if island.ended and number not in found:
             span = island.spans[-1]
             held = (outcomes(span.writer, at) for at in reversed(span.segments))
             if data := next((own[number] for own in held if number in own), None):
                 found[number] = Outcome.decode(data)
-    return found
 
 
 def of_outcomes(

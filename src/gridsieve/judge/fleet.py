@@ -177,7 +177,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     ran = {*by_name, *run.absent}
     not_run = [] if damage else [one.name for one in scenario.islands if one.name not in ran]
     if not_run and (outcomes or not problems):
-        problems.append(f"no round was run on {_some(not_run)}")
+        lack = "no round was run on" if run.complete else "no log that counts has a round of"
+        problems.append(f"{lack} {_some(not_run)}")
     if (skipped := turnout.skipped_fraction) > _MOST_SKIPPED:
         problems.append(f"{skipped:.1%} of the controllers' rounds are missing, over 5%")
     doubts: list[str] = []

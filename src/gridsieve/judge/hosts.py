@@ -95,17 +95,23 @@ def takeovers(run: RunInfo) -> list[str]:
             if 0 in before.lost:
                 own = ((epoch.first_round, island, epoch.hosts[0]) for island in cell.islands)
                 moves[before.hosts[0]] += own
+    if len(run.hosts) == 1 and moves:
+        rounds = sorted({round for own in moves.values() for round, _, _ in own})
+        return [f"The run was cut short, and was resumed from {_span(rounds)}."]
     return [_takeover(old, own) for old, own in sorted(moves.items(), key=lambda one: min(one[1]))]
 
 
 def _takeover(old: str, moves: list[tuple[int, str, str]]) -> str:
     rounds, islands, heirs = (sorted(set(column)) for column in zip(*moves, strict=True))
-    when = f"round {rounds[0]}" if len(rounds) == 1 else f"rounds {rounds[0]} to {rounds[-1]}"
     where = heirs[0] if len(heirs) == 1 else f"{len(heirs)} hosts"
     return (
         f"{old} failed or left before all was saved, and {len(islands)} of its islands went on "
-        f"from {when} on {where}. What it had run of them beyond that is void."
+        f"from {_span(rounds)} on {where}. What it had run of them beyond that is void."
     )
+
+
+def _span(rounds: list[int]) -> str:
+    return f"round {rounds[0]}" if len(rounds) == 1 else f"rounds {rounds[0]} to {rounds[-1]}"
 
 
 def stored_by(run: RunInfo) -> dict[str, int]:

@@ -87,6 +87,8 @@ class Member:
         self.id, self.me, self.ledger = id, me, ledger
         self.log = Log(self.id, store, spool, settings.backlog_bytes)
         self.trouble: OSError | None = None  # why the last segment could not be published
+        self.entry_trouble: OSError | None = None  # why the last entry could not be made
+        self._entry_failed_at = -math.inf
         self._settings, self._store, self._spool = settings, store, spool
         self._appending, self._random = asyncio.Lock(), Random(id)
         self._look_s = max(settings.tick_s, settings.wait_s / _LOOKS)
@@ -149,6 +151,10 @@ class Member:
                 island.epoch, base, own_disk, [*island.helpers], [*island.orders], is_wanted
             )
         return duties
+
+    def is_entering(self) -> bool:
+        """Whether an entry is under way, or has lately failed and may be tried again."""
+        return self._appending.locked() or _now() < self._entry_failed_at + self._settings.wait_s
 
     def is_to_conclude(self) -> bool:
         """Any host may enter the verdict, but one is enough to merge the outcomes."""
@@ -256,7 +262,12 @@ class Member:
                 name = Name(LEDGER, len(self.ledger))
                 value = encode(name, entry)
                 began = _now()
-                standing = await self._store.create(name, value)
+                try:
+                    standing = await self._store.create(name, value)
+                except OSError as error:
+                    self.entry_trouble, self._entry_failed_at = error, _now()
+                    raise
+                self.entry_trouble = None
                 self.ledger.learn(name.number, standing)
                 if standing != value:
                     rivals = min(2 * rivals, self._settings.hosts)

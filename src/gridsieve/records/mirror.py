@@ -71,7 +71,6 @@ class Mirror(Store):
 
     def __init__(self, folder: Path, inner: Store | None) -> None:
         self._folder, self._inner = folder, inner
-        self.fetched = 0  # segments
         self._lock = Lock()
         self._copying: asyncio.Task[None] | None = None  # the newest entry
         self._entries: list[bytes] | None = None
@@ -115,12 +114,16 @@ class Mirror(Store):
         return await self._inner.first_voters() if self._inner else []
 
     async def fetch_spans(
-        self, ledger: Ledger, islands: Collection[int] | None = None, beside: Sequence[Path] = ()
+        self,
+        ledger: Ledger,
+        islands: Collection[int] | None = None,
+        beside: Sequence[Path] = (),
+        advanced: Callable[[], None] = lambda: None,
     ) -> None:
         """Copy the ledger, and what this folder and those ``beside`` it lack of the islands' spans.
 
         By default, that is all of them, and also the logs that may still grow. An error is raised
-        once the rest has been copied.
+        once the rest has been copied. ``advanced`` is called after each segment.
         """
         if (inner := self._inner) is None:
             return
@@ -152,7 +155,7 @@ class Mirror(Store):
                             continue
                         try:
                             await self._do(self._add, name, value)
-                            self.fetched += 1
+                            advanced()
                         except Damaged as error:
                             errors.append(error)
                     if all(isinstance(value, BaseException) for value in values):

@@ -164,7 +164,10 @@ def _finish(
 def _stand_in(
     scenario: Scenario, seat: Seat, verdicts: Verdicts, note: Callable[[str], None]
 ) -> None:
-    """On a shared file system, host 0 may still hold the run folder, or have finished it."""
+    """On a shared file system, host 0 may still hold the run folder, or have finished it.
+
+    If that has no summary yet, whoever has stood in saves it.
+    """
     assert verdicts.conclusion is not None
     with ExitStack() as exits:
         try:
@@ -177,6 +180,8 @@ def _stand_in(
             verdicts.tell(verdicts.conclusion.verdict)
             concluding.fit_to_disk(seat.out, scenario, verdicts.conclusion.info, verdicts, note)
             _make_folder(scenario, seat, verdicts, note)
+        elif not (seat.out / names.SUMMARY).exists():
+            verdicts.stood_in = seat.out
 
 
 def _make_folder(
@@ -188,7 +193,7 @@ def _make_folder(
             note(f"not all logs can be fetched: {lost}")
             verdicts.islands = []
         if verdicts.islands is not None:
-            absent.seal(seat.out, scenario, seat.ledger, seat.logs.segment)
+            absent.seal(seat.out, scenario, seat.ledger, seat.logs.awaited_segment)
             verdicts.sealed = True
         seat.close_store()
         (seat.folder / FOLDER / names.SECRET).unlink(missing_ok=True)
@@ -211,7 +216,7 @@ def _bring_rows(scenario: Scenario, seat: Seat, verdicts: Verdicts) -> str | Non
         return seat.logs.fetch(None).result()
     bring = partial(tables.bring, seat, scenario, verdicts.workers)
     try:
-        absent.seal(seat.out, scenario, seat.ledger, seat.logs.segment, tables=bring)
+        absent.seal(seat.out, scenario, seat.ledger, seat.logs.awaited_segment, tables=bring)
     except FileNotFoundError as error:
         return str(error)
     return None

@@ -96,6 +96,8 @@ def record(
         if resume and (out / names.RESUME).exists():
             resuming.require_same(scenario, out, slowdown, hosts)
         else:
+            if resume and hosts.is_alone:
+                resuming.require_unused(out)
             more = resuming.first_files(scenario, slowdown) if resume else {}
             exits.enter_context(claim(scenario, out, engine, hosts, sync, more))
         live.run(

@@ -1,5 +1,7 @@
 """What ``--resume`` asks of a scenario, and of a folder that is there already."""
 
+import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
@@ -35,9 +37,20 @@ def require_same(scenario: Scenario, out: Path, slowdown: float | None, hosts: H
     if is_finished(out, hosts):
         theirs.pop(terms.VERSION, None)
     if other := terms.difference(terms.of(scenario, slowdown, None), theirs):
+        if other == "another scenario" and not is_finished(out, hosts):
+            other += f", which differs in {_differing(scenario, out)}"
         raise InputError(
             f"{out}: its run was started with {other}. Give what it was started with, or name a "
             "new folder"
+        )
+
+
+def require_unused(out: Path) -> None:
+    """On one machine, of a folder that has no ``resume.json``."""
+    if (out / "run.json").exists() and not (out / names.SUMMARY).exists():
+        raise InputError(
+            f"{out}: its run was started without --resume, so it cannot go on. "
+            "`gridsieve gather` judges it as far as it went. Or name a new folder"
         )
 
 
@@ -72,6 +85,14 @@ def is_new(scenario: Scenario, folder: Path) -> bool:
 def was_being_gathered(out: Path) -> bool:
     info = saved_info(out)
     return info is not None and info.rounds_run > 0
+
+
+def _differing(scenario: Scenario, out: Path) -> str:
+    ours, theirs = tomllib.loads(scenarios.dumps(scenario)), {}
+    with suppress(OSError, ValueError):
+        theirs = tomllib.loads((out / "scenario.toml").read_text())
+    keys = (f"`{key}`" for key in ours | theirs if ours.get(key) != theirs.get(key))
+    return ", ".join(keys) or "a table that it reads"
 
 
 def _require_snapshots(scenario: Scenario) -> None:

@@ -8,9 +8,10 @@ import pytest
 
 from gridsieve.engine.cluster.log_reader import LogReader
 from gridsieve.engine.cluster.loop import Loop
-from gridsieve.ledger.entries import Segment, encode
-from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.entries import Progress, Segment, encode
+from gridsieve.ledger.state import Island, Ledger, Span
 from gridsieve.ledger.store import Damaged, Name
+from gridsieve.records.mirror import Mirror
 
 NAME, SEGMENT = Name("0" * 16, 0), Segment([], b"rows")
 
@@ -59,8 +60,9 @@ def test_one_is_lost_only_if_it_stays_absent(was_seen, error):
 def test_a_fetch_goes_on_for_as_long_as_it_gets_further():
     store = Mock(fetched=0)
 
-    async def fetch_spans(*_):
+    async def fetch_spans(ledger, islands, beside, advanced):
         store.fetched += 1
+        advanced()
         if store.fetched < 4:
             raise ConnectionError("Please reduce your request rate.")
 
@@ -68,6 +70,25 @@ def test_a_fetch_goes_on_for_as_long_as_it_gets_further():
     with closing(Loop()) as loop:
         reader = LogReader(loop, store, Ledger(), lambda: 61.0 * store.fetched, 60.0, str)
         assert reader.fetch([0]).result() is None
+
+
+def test_but_not_because_another_does(tmp_path):
+    ledger, writers, reads = Ledger(), ["a" * 16, "b" * 16], Counter()
+    ledger.islands = [Island(4, spans=[Span(id, 40, Progress(*[0] * 7))]) for id in writers]
+    ledger.writers = {id: Mock() for id in writers}
+
+    async def fetch(name):
+        """Whenever the first log fails, the second gives its next segment."""
+        reads[name.series] += name.number == 0
+        if name.series == writers[0] or name.number >= 4 * reads[writers[0]]:
+            raise ConnectionError("no answer")
+        return encode(name, Segment([], b""))
+
+    with closing(Loop()) as loop:
+        store = Mirror(tmp_path, Mock(fetch=fetch))
+        reader = LogReader(loop, store, ledger, lambda: reads[writers[0]], 2.0, str)
+        stuck, _ = reader.fetch([0]), reader.fetch([1])
+        assert (stuck.result(), reads[writers[0]]) == ("no answer", 4)
 
 
 def test_a_failed_read_is_made_again_by_itself():

@@ -271,6 +271,38 @@ def test_a_log_that_another_host_empties_is_no_changed_input(part, write, tmp_pa
     first.ends(0)
 
 
+TELLS_AFTER_THE_OTHERS_ROUNDS = """
+import asyncio
+from gridsieve.engine.cluster import inputs
+from gridsieve.engine.live.cell import Cell
+async def settle(self, member, *given, real=inputs.Inputs.settle, **more):
+    while not (member.ledger.islands[0].ended or member.ledger.orders):
+        await asyncio.sleep(0.05)
+    await real(self, member, *given, **more)
+def fetch_past(self, real=Cell._fetch_past):
+    while open("log.txt").read() == "earlier":
+        inputs.time.sleep(0.05)
+    return real(self)
+if "SECOND" in inputs.os.environ:
+    inputs.Inputs.settle = settle
+Cell._fetch_past = fetch_past
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like edited data")
+def test_even_if_this_hosts_rounds_are_over_before_it_hears_of_that(part, write, tmp_path, patched):
+    write(scenario(20, islands=2))
+    (tmp_path / "mine.py").write_text(LOGGER.format('open("log.txt", "w").close()'))
+    (tmp_path / "log.txt").write_text("earlier")
+    options = "--policy", "mine.py:Mine", "--set", 'control.options={log="log.txt"}'
+    env = patched(TELLS_AFTER_THE_OTHERS_ROUNDS)
+    first = part(0, 2, *options, env=env)
+    wait_for((first.out / "run.json").exists)  # and so it has its copy
+    part(1, 2, *options, env=env | {"SECOND": "1"})
+    first.process.wait(120)
+    assert "log.txt has changed" not in first.text
+
+
 @pytest.mark.parametrize(
     ("option", "mode"), [("model/gains", "a"), ("model", "a+")], ids=["named", "in a folder"]
 )

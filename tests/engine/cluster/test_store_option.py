@@ -3,11 +3,14 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from live_rigs import ENDLESS, NAMES, SECRET, hijack, scenario
 from machine_share import free_port
 from s3_server import SECRET_KEY
+
+from gridsieve.engine.live import operator
 
 pytestmark = pytest.mark.serial
 
@@ -88,3 +91,43 @@ def test_a_host_leaves_on_notice_although_its_store_hangs(start, write, patched,
     run.signal_all(signal.SIGTERM)
     run.ends(3)
     assert "all is saved" not in run.text
+
+
+EACH_READ_FAILS_ONCE = """
+from gridsieve.engine.cluster.seat import Seat
+from gridsieve.ledger.folder import FolderStore
+seats, failed = [], set()
+def join(self, *given, join=Seat.join, **keywords):
+    join(self, *given, **keywords)
+    seats.append(self)
+async def fetch(self, name, fetch=FolderStore.fetch):
+    if seats and (when := (name, seats[0].has_verdict)) not in failed:
+        failed.add(when)
+        raise ConnectionError("Please reduce your request rate.")
+    return await fetch(self, name)
+Seat.join, FolderStore.fetch = join, fetch
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--no-tables"]])
+def test_a_read_that_fails_after_the_verdict_is_made_again(part, write, patched, options):
+    write(scenario(20, islands=2))
+    env = patched(EACH_READ_FAILS_ONCE)
+    for host in [part(index, 2, "--store", "store", *options, env=env) for index in range(2)]:
+        host.ends(0)
+
+
+def test_a_host_without_an_island_outlasts_an_outage_while_another_runs_rounds(
+    part, write, patched, tmp_path
+):
+    write("open_ended = true\n" + scenario(ENDLESS))
+    env = patched(STORE_HANGS.replace("600", "0.05"))
+    hosts = [part(index, 2, "--store", "store", "--wait", 4, env=env) for index in range(2)]
+    hosts[0].logs(10)
+    (tmp_path / "hung").touch()
+    hosts[1].says("nothing can be confirmed: the store does not answer. This host waits")
+    time.sleep(6)
+    (tmp_path / "hung").unlink()
+    operator.stop(hosts[0].out)
+    for host in hosts:
+        host.ends(0)

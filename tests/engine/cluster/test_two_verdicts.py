@@ -93,3 +93,72 @@ def test_nor_in_its_store(start, write, patched):
     (reason,) = run.reasons
     assert "may have gone on in its store" in reason
     start("out", "--store", "store", verb=["gather"]).ends(0)
+
+
+# As in a cut into halves that leaves each log two of its three keepers.
+ONLY_LOGS_GET_THROUGH = """
+import os
+from gridsieve.ledger.transport import TcpNetwork
+async def ask(self, host, request, ask=TcpNetwork.ask):
+    if request.name.series == "ledger" and os.path.exists("cut"):
+        raise TimeoutError("timed out")
+    return await ask(self, host, request)
+TcpNetwork.ask = ask
+from gridsieve.engine.live.cell import Cell
+def finish(self, end, finish=Cell._finish):
+    open("cut", "w").close()
+    finish(self, end)
+Cell._finish = finish
+"""
+
+
+def test_a_host_whose_log_grows_though_the_ledger_cannot_says_what_it_waits_for(
+    part, write, patched
+):
+    write(scenario(20))
+    env = patched(ONLY_LOGS_GET_THROUGH)
+    first, _ = (part(index, 2, "--wait", 4, env=env) for index in range(2))
+    first.says("too few hosts answer to confirm anything. host 1 (127.0.0.2)")
+    first.ends(3)
+    assert "This host waits" in first.text
+
+
+DIES_BEFORE_THE_SUMMARY = """
+import os, signal
+from gridsieve import judge
+judge.save = lambda *_: os.killpg(0, signal.SIGKILL)
+"""
+
+
+def test_on_one_file_system_the_next_host_saves_the_summary_if_host_0_cannot(part, write, patched):
+    write(scenario(20))
+    first = part(0, 2, "--wait", 4, out="out", env=patched(DIES_BEFORE_THE_SUMMARY))
+    second = part(1, 2, "--wait", 4, out="out")
+    first.ends(-signal.SIGKILL)
+    second.ends(0)
+    assert second.summary["status"] == "held"
+
+
+# Host 0 takes longer over its folder than host 1 would wait for it.
+ONE_PAIR_IS_CUT = """
+import time
+from gridsieve.engine.cluster.contacts import Contacts
+from gridsieve.runner import live
+async def call(self, index, *given, call=Contacts.call):
+    if self._ledger.verdict and {index, self._hosts.here} == {0, 1}:
+        raise TimeoutError("timed out")
+    return await call(self, index, *given)
+def gather(*given, gather=live.gather, **keywords):
+    time.sleep(6)
+    gather(*given, **keywords)
+Contacts.call, live.gather = call, gather
+"""
+
+
+def test_a_host_does_not_stand_in_for_one_that_the_others_still_hear(part, write, patched):
+    write(scenario(20))
+    env = patched(ONE_PAIR_IS_CUT)
+    hosts = [part(index, 3, "--wait", 4, env=env) for index in range(3)]
+    for host in hosts:
+        host.ends(0)
+    assert [(host.out / "summary.json").exists() for host in hosts] == [True, False, False]

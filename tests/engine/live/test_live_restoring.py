@@ -136,6 +136,14 @@ def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path
     assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store may be rolled back")
+def test_a_resume_skips_no_more_rounds_than_a_verdict_can_do_without(tmp_path):
+    """In strict time, rounds go on while the log's disk stalls."""
+    old = Epoch(tmp_path).run(6, writes=1.0)
+    skipped = old.taken_over(tmp_path, segment=1, own_disk=True).restored.first - (25 - AHEAD)
+    assert skipped * MODEL.round_ms <= 2000
+
+
 def test_a_store_from_the_log_keeps_up_with_the_rows_that_a_newer_store_makes_count(tmp_path):
     old = Epoch(tmp_path / "lost").run(2, writes=1.0)
     (own := Drive.real(tmp_path, ISLAND.nodes[0], tmp_path / "0", "run").mount()).write(46, 1.0, [])

@@ -162,7 +162,7 @@ def test_another_command_is_refused_and_changes_nothing(tmp_path, shell):
 
     take_away(tmp_path, 30, signal.SIGTERM)
     for has_ended in (False, True):
-        refused("another scenario", "--seed", 99)
+        refused("another scenario" + ("." if has_ended else ", which differs in `"), "--seed", 99)
         refused("another --slowdown", "--slowdown", 2)
         (tmp_path / "mine.py").write_text(POLICY + "    limit = 2\n")
         refused("another version of the plug-in mine.py")
@@ -173,6 +173,14 @@ def test_another_command_is_refused_and_changes_nothing(tmp_path, shell):
             assert secret.rename(tmp_path / "out/records/secret").stat().st_mode & 0o077 == 0
             shell(*line)
     refused("for live runs", "--engine", "virtual")
+
+
+def test_a_run_that_was_started_without_the_flag_says_so(tmp_path, shell):
+    (tmp_path / "scenario.toml").write_text(scenario(150))
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out/run.json").write_text("{}")
+    refusal = shell("run", "scenario.toml", "--out", "out", "--resume", expect=2).stderr
+    assert "was started without --resume" in refusal
 
 
 FORGETFUL = """

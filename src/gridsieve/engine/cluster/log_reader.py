@@ -3,11 +3,12 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 from operator import call
+from typing import TypeVar
 
 from gridsieve.engine.cluster.loop import Job, Loop
 from gridsieve.ledger.entries import Segment
@@ -19,6 +20,7 @@ from gridsieve.records.mirror import Mirror
 _READ_AHEAD = 8  # segments
 _RETRY_S = 0.25
 
+Result = TypeVar("Result")
 Insist = Callable[[Callable[[], Segment]], Segment]
 
 
@@ -35,6 +37,11 @@ class LogReader:
 
     def segment(self, writer: str, number: int) -> Segment:
         return self.loop.run(read_segment(self.store, Name(writer, number)))
+
+    def awaited_segment(self, writer: str, number: int) -> Segment:
+        """For a caller that cannot ask again."""
+        name = Name(writer, number)
+        return self.loop.run(self._persist(lambda _: read_segment(self.store, name)))
 
     def counted_segment(self, writer: str, number: int) -> Segment:
         """One that the ledger names. ``Damaged``: the store answers, and has lacked it for long."""
@@ -79,19 +86,29 @@ class LogReader:
             job.close()
 
     async def _fetch(self, islands: Collection[int] | None) -> str | None:
-        """It gives up only once nothing has come for long, however long the logs are."""
-        since, fetched = math.inf, None
+        try:
+            await self._persist(partial(self.store.fetch_spans, self.ledger, islands, ()))
+        except Damaged as error:
+            return str(error)
+        except OSError as error:
+            return self.explain(error)
+        return None
+
+    async def _persist(self, step: Callable[[Callable[[], None]], Awaitable[Result]]) -> Result:
+        """It gives up only once the step has not advanced for long, which that says by a call."""
+        since = math.inf
+
+        def advanced() -> None:
+            nonlocal since
+            since = math.inf
+
         while True:
             try:
-                await self.store.fetch_spans(self.ledger, islands)
-                return None
-            except Damaged as error:
-                return str(error)
-            except OSError as error:
-                if fetched != (fetched := self.store.fetched):
-                    since = self.answered_s()
+                return await step(advanced)
+            except OSError:
+                since = min(since, self.answered_s())
                 if self.answered_s() > since + self.lost_after_s:
-                    return self.explain(error)
+                    raise
             await asyncio.sleep(_RETRY_S)
 
     async def _read_counted(self, name: Name) -> Segment:

@@ -1,6 +1,7 @@
 """How a host gets out of a run without leaving others in the lurch.
 
 After the verdict, the first host that is there makes the run folder, and the others stand by.
+One that cannot reach it goes by the word of its neighbors on the ring.
 """
 
 import asyncio
@@ -9,13 +10,13 @@ from contextlib import suppress
 
 from msgspec import msgpack
 
-from gridsieve.engine.cluster.contacts import PING, Contacts, host_key
+from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import each
 from gridsieve.ledger.state import KEEPERS, Ledger
 from gridsieve.ledger.transport import Call
 
-_VERDICT, _DISMISSAL = "verdict", "dismissal"
+_VERDICT, _DISMISSAL, _HEARS = "verdict", "dismissal", "hears"
 NEEDED = "needed"  # the topic by which a host that has left asks whether its disk may go
 _PING_S, _LOOK_S = 0.5, 0.1
 
@@ -27,14 +28,15 @@ class Parting:
         self._hosts, self._contacts, self._ledger, self._read = hosts, contacts, ledger, read
         self.dismissed_by: int | None = None  # the host that has made the folder
         self._dismissed = asyncio.Event()
+        self._heard: int | None = None  # the host that it stands by for, if that has just answered
         contacts.handlers |= {_VERDICT: self._hear_verdict, _DISMISSAL: self._hear_dismissal}
+        contacts.handlers[_HEARS] = self._tell_heard
 
     async def hand_over(self) -> None:
         """Go on voting until others have taken this host's votes, and have copies of its logs."""
         ledger, host = self._ledger, host_key(self._hosts.here)
         while True:
-            ring = [writer.index for writer in ledger.live(host)]
-            neighbors = sorted({*ring[:KEEPERS], *ring[-KEEPERS:]} - {self._hosts.here})
+            neighbors = self._neighbors()
             is_voter = host in (voter.host for voter in ledger.voters[-1])
             is_needed = is_voter and ledger.voters[-1] != ledger.wanted_voters()
             if not (is_needed or await self._contacts.any_says(neighbors, NEEDED, host.encode())):
@@ -45,10 +47,10 @@ class Parting:
 
     async def announce(self) -> None:
         """Have all read the ledger, while this host's disk is there to read it from."""
-        await self._tell_all(_VERDICT)
+        await self._tell(self._everybody(), _VERDICT, self._hosts.here)
 
     async def dismiss(self) -> None:
-        await self._tell_all(_DISMISSAL)
+        await self._tell(self._everybody(), _DISMISSAL, self._hosts.here)
 
     async def stand_by(self, wait_s: float) -> None:
         """Until it is dismissed, or the hosts before it are gone."""
@@ -57,6 +59,8 @@ class Parting:
             live.add(0)
         for senior in sorted(one for one in live | {0} if one < self._hosts.here):
             await self._attend(senior, wait_s if senior in live else 0.0)
+        if (maker := self.dismissed_by) is not None:
+            await self._tell({*self._neighbors()} - {maker}, _DISMISSAL, maker)
 
     async def _attend(self, senior: int, wait_s: float) -> None:
         now = asyncio.get_running_loop().time
@@ -64,24 +68,38 @@ class Parting:
         while not self._dismissed.is_set():
             try:
                 await self._contacts.call(senior, Call(PING, b""))
-                heard = now()
+                heard, self._heard = now(), senior
             except OSError:
-                if now() - heard >= wait_s:
+                self._heard, others = None, [one for one in self._neighbors() if one != senior]
+                if await self._contacts.any_says(others, _HEARS, msgpack.encode(senior)):
+                    heard = now()
+                elif now() - heard >= wait_s:
                     break
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._dismissed.wait(), _PING_S)
 
-    async def _tell_all(self, topic: str) -> None:
+    def _neighbors(self) -> list[int]:
+        ring = [writer.index for writer in self._ledger.live(host_key(self._hosts.here))]
+        return sorted({*ring[:KEEPERS], *ring[-KEEPERS:]} - {self._hosts.here})
+
+    def _everybody(self) -> set[int]:
+        live = (writer.index for writer in self._ledger.live())
+        return {*self._hosts.others, *live} - {self._hosts.here}
+
+    async def _tell(self, hosts: set[int], topic: str, maker: int) -> None:
         """Those that were fenced may be gone for good, so none of them is waited for long."""
         live = {writer.index for writer in self._ledger.live()}
-        call = Call(topic, msgpack.encode((self._ledger.start.author, self._hosts.here)))
+        call = Call(topic, msgpack.encode((self._ledger.start.author, maker)))
 
         async def tell(index: int) -> None:
             with suppress(OSError):
                 async with asyncio.timeout(None if index in live else _PING_S):
                     await self._contacts.call(index, call)
 
-        await each(sorted({*self._hosts.others, *live} - {self._hosts.here}), tell)
+        await each(sorted(hosts), tell)
+
+    async def _tell_heard(self, senior: bytes) -> bytes:
+        return YES if self._heard == msgpack.decode(senior) else NO
 
     async def _hear_verdict(self, _: bytes) -> bytes:
         await self._read()

@@ -16,7 +16,7 @@ from typing import TypeVar
 from gridsieve import plugins
 from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
-from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
+from gridsieve.engine.cluster.contacts import NO, YES, Contacts, host_key
 from gridsieve.engine.cluster.holdings import AT_WORK
 from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts, kind_of_store
 from gridsieve.engine.cluster.inputs import Inputs
@@ -44,8 +44,9 @@ CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs
 # each owner in its crew, so crews are smaller if all hosts own islands: see journal/helpers.md.
 CREW, CREW_OF_OWNERS = 8, 4
 _REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
+_RUNNING = "running"  # the topic by which a host without rounds asks whether another has any
 _THINNING_S = 2.0
-_LOOK_S = 0.05
+_LOOK_S, _TICK_S = 0.05, 0.25
 
 Result = TypeVar("Result")
 
@@ -81,6 +82,8 @@ class Seat:
         self.makes_folder = not hosts.is_guest  # another host does only once it has stood by
         self.is_leaving = False
         self.has_run = False  # a round
+        self.hindrance = ""  # why nothing has been confirmed for a whole wait
+        self._idle_s = 0.0  # since it last had a round to run
         self.given_out, self._scenario = out, scenario
         self._inputs: Inputs | None = None
         if (copy := plugins.current()) and (resumes or hosts.store or not self.alone):
@@ -91,7 +94,7 @@ class Seat:
         self._ledger, self._copies = Ledger(), local()
         self.contacts = Contacts(hosts, secret, self._ledger)
         self.serve(AT_WORK, lambda _: YES if self.has_joined and not self.member.trouble else NO)
-        self.contacts.handlers[NEEDED] = self._tell_need
+        self.contacts.handlers |= {NEEDED: self._tell_need, _RUNNING: self._tell_running}
         self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
         self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
         self._joining: Joining | None = None
@@ -413,25 +416,40 @@ class Seat:
                 await self.store.pass_on_thinning()
 
     async def _give_up_when_stuck(self) -> None:
-        """A host that runs rounds outlasts any outage. One that has none would wait for ever."""
-        log, tick_s = self.member.log, 0.25
-        silent_s = idle_s = 0.0
-        while silent_s < 2 * self.silence_s or idle_s < self.silence_s or await self._is_helping():
-            confirmed, rounds = log.confirmed, [one.rounds for one in log.progress.values()]
-            await asyncio.sleep(tick_s)  # counted in ticks, so that a suspend is no silence
-            silent_s = silent_s + tick_s if log.confirmed == confirmed else 0.0
-            has_run = rounds != [one.rounds for one in log.progress.values()]
-            idle_s = 0.0 if has_run or not log.has_room() else idle_s + tick_s
-        why = self.contacts.explain(self.member.trouble or TimeoutError("timed out"))
-        raise MachineError(
-            f"nothing can be confirmed: {why}. Nothing is lost. If the run cannot go on, "
-            "`gridsieve gather` judges what there is"
-        )
+        """While any host runs rounds, all outlast any outage. After that they could wait for ever.
 
-    async def _is_helping(self) -> bool:
-        helped = (self._ledger.islands[one] for one in self._ledger.writers[self.writer].helps)
-        owners = {self._ledger.writers[island.owner].index for island in helped if island.owner}
-        return await self.contacts.any_says(sorted(owners), PING, YES)
+        A log and the ledger have other voters, so either can stand still by itself.
+        """
+        member, log, ledger = self.member, self.member.log, self._ledger
+        silent_s = self._idle_s = 0.0
+        while True:
+            confirmed, entries = log.confirmed, len(ledger)
+            rounds = [one.rounds for one in log.progress.values()]
+            await asyncio.sleep(_TICK_S)  # counted in ticks, so that a suspend is no silence
+            is_stuck = log.confirmed == confirmed or (
+                member.is_entering() and len(ledger) == entries
+            )
+            has_run = rounds != [one.rounds for one in log.progress.values()]
+            silent_s = silent_s + _TICK_S if is_stuck else 0.0
+            self._idle_s = 0.0 if has_run or not log.has_room() else self._idle_s + _TICK_S
+            self.hindrance = self._explain_hindrance() if silent_s >= self.silence_s else ""
+            if silent_s >= 2 * self.silence_s and self._idle_s >= self.silence_s:
+                owners = sorted({writer.index for writer in ledger.live() if writer.owns})
+                if not await self.contacts.any_says(owners, _RUNNING):
+                    raise MachineError(
+                        f"{self.hindrance}. Nothing is lost. If the run cannot go on, "
+                        "`gridsieve gather` judges what there is"
+                    )
+                silent_s = self.silence_s
+
+    def _explain_hindrance(self) -> str:
+        trouble = self.member.trouble or self.member.entry_trouble
+        why = self.contacts.explain(trouble) if trouble else "the store does not answer"
+        return f"nothing can be confirmed: {why}"
+
+    async def _tell_running(self, _: bytes) -> bytes:
+        is_in_the_run = self._running is not None and not self._running.is_done()
+        return YES if is_in_the_run and self._idle_s < self.silence_s else NO
 
     async def _tell_need(self, host: bytes) -> bytes:
         """A host that is leaving too needs the other's vote until it has fenced itself."""

@@ -9,15 +9,18 @@ from gridsieve.engine.live import limits
 from gridsieve.engine.live.judging import LocalJudge
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering import conclusion
-from gridsieve.gathering.conclusion import Conclusion
+from gridsieve.gathering.conclusion import Conclusion, Outcome
 from gridsieve.records import log
 from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import sizes
 from gridsieve.scenario.model import Scenario
 
 
-def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
-    """Enter the verdict. Call this again if the store was silent, or another entry came first."""
+def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge, logged: dict[int, Outcome]) -> None:
+    """Enter the verdict. Call this again if the store was silent, or another entry came first.
+
+    ``logged`` keeps the outcomes that it has read until then.
+    """
 
     def judge_here(islands: list[int]) -> dict[int, bytes]:
         seat.logs.fetch(islands).result()
@@ -26,9 +29,8 @@ def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
     ledger = seat.ledger
     as_of = len(ledger)
     with suppress(OSError):
-        seat.conclude(
-            conclusion.conclude(scenario, ledger, seat.logs.counted_segment, judge_here), as_of
-        )
+        conclusion.read_outcomes(ledger, seat.logs.counted_segment, logged)
+        seat.conclude(conclusion.conclude(scenario, ledger, logged, judge_here), as_of)
 
 
 def tell(scenario: Scenario, seat: Seat, verdicts: Verdicts, note: Callable[[str], None]) -> None:
