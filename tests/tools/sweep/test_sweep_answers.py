@@ -49,6 +49,18 @@ def test_a_table_that_is_edited_stops_the_sweep_and_is_refused_afterwards():
         sweep.run("pair.toml", "o", seeds=9, **QUICK)
 
 
+def test_but_another_hard_link_to_it_is_no_edit():
+    Path("buses.csv").write_text("name,rating_kw,load_kw\na,50,20\nb,50,20\n")
+    Path("pair.toml").write_text(PAIR)
+
+    def link(done, total):
+        if done and not os.path.exists("linked.csv"):
+            os.link("buses.csv", "linked.csv")
+
+    sweep.run("pair.toml", "o", seeds=9, progress=link, **QUICK)
+    assert os.stat("buses.csv").st_nlink == 2
+
+
 def test_a_scenario_that_draws_other_seeds_differently_is_another_sweep():
     options = {"overrides": {"rounds": 20}, **QUICK}
     sweep.run("small.toml", "o", seeds=2, **options)

@@ -16,7 +16,7 @@ import msgspec
 from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins.copy import OUTPUT
+from gridsieve.plugins.copy import OUTPUT, digest_of
 from gridsieve.plugins.named import Role, words_in
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
@@ -223,9 +223,10 @@ def _refuse_class(scenario: Scenario) -> NoReturn:
     )
 
 
-def _version(path: Path) -> tuple[int, ...]:
+def _version(path: Path) -> tuple[int, int, str]:
+    """Not its ctime, which moves when an installer makes another hard link to it."""
     found = path.stat()
-    return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+    return found.st_ino, found.st_mtime_ns, digest_of(str(path))
 
 
 def _spell(values: list[object]) -> list[str]:
