@@ -54,7 +54,7 @@ class Signals:
         rounds: int,
     ) -> None:
         self._seed = scenario.seed
-        self._homes = homes
+        self._homes, self._prolonged = homes, prolonged
         self._told, self._restarting = _by_node(homes, Signalled), _by_node(homes, Restarting)
         self._lingering = _by_node(homes, Lingering)
         self._rounds = rounds
@@ -86,6 +86,9 @@ class Signals:
         start = next((at for at in (real(event.at), *later) if at is not None), None)
         if start is None:
             return False
+        late = self._prolonged.get(hit.event)
+        if late and late.round in self._homes[hit.node].firsts:  # its first run may have ended
+            start = max(start, late.round)
         hit.round = start
         if event.until is not None:
             until = max(real(event.until) or event.until, start)

@@ -390,6 +390,16 @@ def test_a_lie_that_a_takeover_has_cut_short_counts_from_its_first_part(logged, 
     assert rounds_of(found) == [(0, 500, 570)]
 
 
+@pytest.mark.parametrize("do", ["crash", "pause"])
+def test_a_stop_that_a_new_crew_runs_again_did_not_last_from_its_first_run_on(do):
+    """Its node may have been back, and heard, in the rounds that its helper took with it."""
+    lost = life(1, Signalled(210, B, 210), rounds=210, end=None, successor=800)
+    again = life(1, Signalled(800, B, 210), Signalled(804, B, 804), first=800)
+    owner = life(0, Prolonged(800, 0, 0, 804))
+    found = derive(owner, lost, again, events=[{"at": 210, "until": 214, "do": do, "nodes": [B]}])
+    assert (rounds_of(found), spans(found, "restart")) == ([(0, 800, 804)], [(210, 800)])
+
+
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
     crash = {"at": 200, "until": 400, "do": "crash", "nodes": [B]}
     steps = [Signalled(real, B, at) for at, real in ((200, 261), (400, 400))]
