@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from unittest.mock import Mock
 
 import pytest
 from live_rigs import ENDLESS, hijack, part_of, scenario
@@ -10,6 +11,7 @@ from live_rigs import ENDLESS, hijack, part_of, scenario
 from gridsieve import scenario as scenarios
 from gridsieve.control.wire.keys import Keyring
 from gridsieve.engine.live import operator
+from gridsieve.engine.live.absences import Absences
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.records import log
@@ -108,6 +110,15 @@ def test_time_waits_for_a_helper_that_an_event_needs(part, write, mishap):
         165
     }
     assert {subject for _, subject in first.isolations()} == {"isle-0/1"}
+
+
+@pytest.mark.parametrize(("away", "waits"), [(0, True), (2, False)])
+def test_a_helper_that_has_lost_the_plant_runs_none_of_its_own_events(tmp_path, away, waits):
+    model = scenarios.loads(scenario(900, hijack(300, "isle-0/1") | {"until": 320}, controllers=12))
+    helper = part_of(model, tmp_path, 3, host=1)
+    assert "isle-0/1" in helper.own_nodes()
+    clock = Mock(front=lambda: 290.0, shunned=1 << away, end=900)
+    assert Absences(helper, [], 60.0, print).stop_time(clock) == waits
 
 
 @pytest.mark.serial

@@ -72,6 +72,7 @@ class Absences:
     def _last_rounds(self, seats: set[int], round: float, end: int) -> Iterator[int]:
         part, events = self._part, self._events()
         hosts = part.hosts()
+        seats = set(part.layout.hosts) if 0 in seats else seats  # no node is tested without a plant
         away = {node for seat in seats for node in hosts[seat].nodes}
         unheard = {*self._without_neighbors(away)}
         reinstated = defaultdict[str, list[int]](list)
