@@ -252,11 +252,13 @@ def _seal(folder: Path, parts: tuple[Path, ...], verdicts: Verdicts) -> None:
     """Give a live run that was cut short its verdict, and no long table."""
     from gridsieve.gathering import absent
 
-    info = saved_info(folder)
-    is_cut_short = info and info.engine == "live" and not info.rounds_run
-    if is_cut_short and not parts and manifest.can_be_gathered(folder):
+    if info := saved_info(folder):
+        is_cut_short = info.engine == "live" and not info.rounds_run
+    else:  # it has only just been fetched, or else it is damaged and may have the only rows
+        is_cut_short = bool(parts) and not any(folder.glob("*.parquet"))
+    if is_cut_short and manifest.can_be_gathered(folder):
         try:
-            verdicts.conclusion = absent.seal_cut_short(folder, verdicts.workers)
+            verdicts.conclusion = absent.seal_cut_short(folder, verdicts.workers, parts)
             verdicts.sealed = True
         except SimulatorError as error:
             terminal.note(f"all logs have to be gathered first: {error}")

@@ -107,10 +107,14 @@ def _logged_files(ledger: Ledger, segments: Segments) -> dict[str, bytes]:
     return {}
 
 
-def seal_cut_short(folder: Path, workers: int | None) -> Conclusion:
-    """The same, for a run on one machine that has come to no verdict."""
-    found = sources.find(folder, [])[0]
-    if not found.outlines.files or found.folders != [folder]:
+def seal_cut_short(folder: Path, workers: int | None, parts: Sequence[Path] = ()) -> Conclusion:
+    """The same, for a run that has come to no verdict. The parts may add only stores."""
+    found = sources.find(folder, parts)[0]
+    is_short = found.folders != [folder] and (
+        len(found.ledgers[folder]) < len(found.ledger)
+        or lacking(found.outlines.spans, log.index([folder]).spans())
+    )
+    if is_short or not found.outlines.files:
         raise SimulatorError("its own log does not have all of the run")
     planned = shared.planned(found.outlines.files)
     judge, numbers = Follower(folder, planned, workers), [*range(len(planned.islands))]

@@ -46,6 +46,19 @@ def test_no_log_is_fetched_without_room_for_it_and_the_advice_works_as_printed(r
     assert run.manifest["complete"] and not run.manifest["absent"]
 
 
+def test_nor_does_a_run_without_a_verdict_get_tables_that_nobody_asked_for(part, write):
+    write("open_ended = true\n" + scenario(ENDLESS, islands=2))
+    hosts = [part(index, 2) for index in range(2)]
+    for island, host in enumerate(hosts):
+        host.logs(20, island)
+    for host in hosts:
+        host.kill(hosts[0])
+    for options, absent in (["--no-tables"], ["isle-0", "isle-1"]), ([], []):
+        for host in [part(index, 2, *options, verb=["gather"]) for index in range(2)]:
+            host.ends(0, 3)
+            assert (host.manifest["absent"], len(host.summary["islands"])) == (absent, 2)
+
+
 @pytest.mark.parametrize(
     ("added", "lost"), [(["--island", "isle-1"], "manifest.sha256"), ([], "verdicts.parquet")]
 )
