@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import gc
 import json
 import os
 import shutil
@@ -14,6 +15,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmana
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
+from unittest.mock import Mock
 
 import pytest
 from real_stores import SECRET, SERIES, locate, opened, with_a_log
@@ -23,9 +25,10 @@ from gridsieve.ledger import bucket
 from gridsieve.ledger.bucket import BucketStore
 from gridsieve.ledger.disk import SqliteDisk
 from gridsieve.ledger.folder import FolderStore
+from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.registers import Read, Register
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import LARGEST_ENTRY, LEDGER, Damaged, Name
+from gridsieve.ledger.store import LARGEST_ENTRY, LEDGER, Damaged, Name, Voter
 from gridsieve.ledger.transport import Call, TcpNetwork
 from gridsieve.system import folders
 from gridsieve.system.channel import WrongSecret
@@ -380,6 +383,32 @@ def test_a_disk_keeps_its_identity_and_serves_one_start_at_a_time(tmp_path):
         SqliteDisk(tmp_path / "a")
     with closing(SqliteDisk(tmp_path / "a")) as again, closing(SqliteDisk(tmp_path / "b")) as new:
         assert disk.id == again.id != new.id
+
+
+def test_a_read_that_outlasts_its_hosts_disk_prints_no_traceback(tmp_path, caplog):
+    """It was waiting for hosts that are cut off, as this one gave up."""
+
+    async def leave():
+        disk, asked = SqliteDisk(tmp_path / "a"), asyncio.Event()
+
+        async def ask(*_):
+            asked.set()
+            await asyncio.Event().wait()
+
+        voters = [Voter(host, disk.id, host) for host in "abc"]
+        store = HostsStore(voters[0], [*"abc"], with_a_log(voters), disk, Mock(ask=ask))
+        reading = asyncio.create_task(store.fetch(Name(SERIES, 0)))
+        await asked.wait()
+        disk.close()
+        await store.close()
+        await asyncio.sleep(0.01)
+        await store.close()
+        reading.cancel()
+        await asyncio.gather(reading, return_exceptions=True)
+
+    asyncio.run(leave())
+    gc.collect()
+    assert "HostsStore" not in caplog.text
 
 
 def test_a_damaged_register_gives_no_vote(tmp_path):

@@ -69,7 +69,7 @@ class SqliteDisk:
     """Its ``id`` is made with the database, so an empty disk inherits no vote."""
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
-        self._path = path
+        self._path, self._is_closed = path, False
         self._witness: _Witness | None = None
         self._thread = ThreadPoolExecutor(1, "registers")
         if not read_only:
@@ -95,10 +95,13 @@ class SqliteDisk:
     async def update(
         self, run: str, name: Name, change: Callable[[Register], Register]
     ) -> Register:
+        if self._is_closed:  # a read may still be under way as its host leaves
+            raise OSError(errno.EBADF, "it has been closed", str(self._path))
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._thread, self._update, f"{run}/{name}", change)
 
     def close(self, *, for_good: bool = False) -> None:
+        self._is_closed = True
         self._thread.shutdown()
         self._database.close()
         if self._witness is not None:
