@@ -117,3 +117,10 @@ The recorder takes a controller that has not yet opened its store for a plant, s
 - **14 hosts do not keep the wall clock's pace** with these cells. 713 controllers on 8 cores leave 112 µs for a round, of which the hypervisor, the tunnels and idle cores took a fifth.
 - **The 51 s to the verdict are not traced.** My guess is that the last host's judge was still catching up on 25,000 rounds and more of its islands' earlier logs, on cores that were full until the end.
 - **A taker fetches a lost host's whole log** for a part of its islands. That is small at 15 minutes, and grows with the run.
+
+## The question for a fourth trial
+
+A host read its whole log again for each cell that it closed, which was 78% of a close by the profile. That is mended. But 283 controllers on one machine gave their verdict in seconds both before and after, since their logs are a thirtieth of the size.
+
+**At the target's size, does the verdict now come within 10 s, and does an attack that falls on the notice still end `held`?** If the verdict is late, the times of the store's objects will say which step took it.
+Late orders, fencing and the measure of lost datagrams have also changed since the third trial, and have only run on one machine. The hosts are as before: 20, then 13, then 14 new ones.
