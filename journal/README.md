@@ -16,6 +16,7 @@ commit that it names. [The manual](../README.md#manual) describes the product as
 | attacks | [A lie that is consistent moves its converter](consistent-lies.md); [`stealth` rehearses the run](rehearsing-stealth.md); [A data set that does not give its label away](a-data-set-without-its-label.md); [Searching for attacks, and attacks that outlive a protocol](attack-search.md); [Fuzzing inside the assumptions](fuzzing.md); [False data on any channel](false-data-on-any-channel.md) |
 | scenarios and the plant | [Solving the plant: compiled sparse Newton, not NumPy](plant-solver.md); [Drawing nodes inside the assumptions](drawing-nodes.md); [Profiles as data, not as events](profiles-as-data.md); [Users' tables: read rightly, or refused](reading-tables.md); [Graph checks: a pruned search and short flows](graph-checks.md); [A plant with dynamics, and one interface for all plants](plant-dynamics.md); [The user's own plant](custom-plants.md); [One reader of units, and one of times](one-reader-of-units-and-times.md); [A data sheet for each node](mixed-makes.md); [Batteries, PV and relays](batteries.md); [A process for each FMU](a-process-for-each-fmu.md); [FMI 3 units as plants](fmi-3.md); [A relay in two times](relays-in-two-times.md); [Protection, and whom a trip is laid to](protection.md); [Sources that hold back](reserves.md) |
 | scenarios and the plant | [Solving the plant: compiled sparse Newton, not NumPy](plant-solver.md); [Drawing nodes inside the assumptions](drawing-nodes.md); [Profiles as data, not as events](profiles-as-data.md); [Users' tables: read rightly, or refused](reading-tables.md); [Graph checks: a pruned search and short flows](graph-checks.md); [A plant with dynamics, and one interface for all plants](plant-dynamics.md); [The user's own plant](custom-plants.md); [One reader of units, and one of times](one-reader-of-units-and-times.md); [A data sheet for each node](mixed-makes.md); [Batteries, PV and relays](batteries.md); [A process for each FMU](a-process-for-each-fmu.md); [A relay in two times](relays-in-two-times.md); [Protection, and whom a trip is laid to](protection.md); [Sources that hold back](reserves.md); [Users' tables in detail](tables-in-detail.md); [The plant's equipment in detail](equipment-in-detail.md) |
+| hosts that fail | [An order that another event has passed](an-order-that-is-passed.md); [The end of a run on many hosts](the-end-of-a-run-on-many-hosts.md) |
 | the judge | [Judging by section](judging-sections.md); [An unsafe grid's cause, by the best case](true-causes.md); [A plant's loads are on record](loads-on-record.md); [Allowances, narrowed by recorded facts](allowances.md); [Reading the promises against the judge](judge-audit.md); [Where the manual disagreed with itself](where-the-manual-disagreed.md); [A verdict that cannot hide harm](verdict-and-harm.md); [The outside check, for format 2](outside-check.md); [A duty has a start, an end and a clock](duties.md); [An island's judge that can go along with a run](judging-as-it-runs.md); [From a growing log to the verdict](from-a-log-to-the-verdict.md); [Checkpoints for the judges](checkpoints.md); [What the judge and the log cost](judge-cost.md); [Deadlines whose rounds add up](clocks-that-add-up.md) |
 | records | [The tape, and replaying a live run](tape.md); [The log, gathering and the manifest](log.md); [An hour of 1,000 controllers: what gathering and judging need](long-runs.md); [The store: fixed pages, overwritten in place](store.md); [Gathering that cannot lose a run](safe-gathering.md); [Recording what was sent and what arrived](recorded-deliveries.md); [Each observation has a type](typed-observations.md); [Small records](small-records.md); [Thinning a soak to a budget of disk](thinning.md); [Results that cannot be made again](results-that-cannot-be-made-again.md) |
 | the engines | [The virtual engine: one island at a time, in whole rounds](virtual-engine.md); [What a virtual round costs, and what is left](virtual-cost.md); [Plug-ins that take their process down](native-plugins.md); [A live round costs cache misses, not instructions](live-cost.md); [A live round in place, and what is left of it](round-in-place.md); [A cold round: what it waits for](cold-round.md); [Fewer readings, and the account of a live round](fewer-readings.md); [Where and when controllers run](live-scheduling.md); [Who pays for an overload, and what the storm waited for](overload.md); [One log per host, and faults that the run measures itself](one-log-per-host.md); [A verdict every time on real machines](real-machines.md); [An injected event is a file's event that may come late](injected-events.md); [What was suspected of runs on many hosts, and is no bug](faults-at-a-runs-edges.md); [By default, time waits for a controller that only lacks a core](time-that-waits.md); [An injected event has an identity, and two disks](event-identity.md); [A class means a fork, and a file means a fresh interpreter](a-class-means-a-fork.md); [Each cell keeps its own time](a-time-for-each-cell.md); [One event loop for each host](event-loop.md); [The start of a large fleet](start-of-a-large-fleet.md); [What a live round pays for around the controller](around-the-controller.md); [A commit without the interpreter's lock](native-commit.md); [Who gets a full core in a storm](taking-turns.md); [What time that waits costs, and where its controllers run](the-cost-of-waiting.md); [Leads on live runs that showed no bug](live-leads.md); [Ending a large run](ending-a-large-run.md); [Where a large run's time goes](where-the-time-goes.md); [Hosts that wait for each other](hosts-that-wait-for-each-other.md); [The pace of time that waits, on cores that come and go](noisy-hosts.md); [A cold round pays for pages, not for lines](pages-not-lines.md); [Shifts that follow the links](shifts.md); [What made the peaks dear](the-peaks.md); [Where the squall's time goes, on one host](where-a-squall-goes.md); [A ring of turns on a full core](a-ring-of-turns.md); [Where the squall's time goes, on one host](where-a-squall-goes.md); [A ring of turns on a full core](a-ring-of-turns.md); [Measuring the controllers' lost datagrams](measuring-lost-datagrams.md); [One fixed copy of the user's files](one-fixed-copy.md); [A deputy beside the caller's threads](a-deputy-beside-threads.md); [`held` means that the scenario ran](held-means-that-it-ran.md); [What the mends of today's hosts ask of the ledger](what-the-ledger-must-handle.md); [The ledger](the-ledger.md); [The way into a run](the-way-into-a-run.md); [Orders and news on the ledger](orders-and-news-on-the-ledger.md); [Switching to the ledger](switching-to-the-ledger.md); [The launcher on the ledger: cells](cells-on-the-ledger.md); [Resuming on one machine](resuming-on-one-machine.md); [Restoring an island from its log](restoring-an-island.md); [`--spread` on the ledger](helpers.md); [What `gather` may say without the ledger's verdict](gathering-from-a-minority.md); [Measuring loss within one host](loss-within-a-host.md); [Calling a user's policy](calls-to-a-users-policy.md); [Watching a user's code](watching-a-users-code.md); [What a calm round still waited for](gaps-in-the-prefetch.md); [Isolation records in an attack's peak](records-in-the-peak.md); [What an island of 256 waits for](large-islands.md) |
