@@ -73,6 +73,24 @@ Later, every fourth of its islands replayed identically in 18.0, 26.1 and 29.0 s
 **A step** of 16 controllers takes this many virtual rounds of CPU, on three seeds: 0.8 to 1.0 without an agent, 1.2 to 1.3 with an idle liar, 1.1 to 1.5 with one that lies, and 0.9 to 1.2 with a detector.
 Six later runs on a crowded machine gave 1.0 to 1.3, 1.3 to 1.6, 1.4 to 1.9 and 1.1 to 1.3. Against a virtual round that has a liar too, one that lies took 1.0, 1.2 and 1.5.
 
+**At 84d0df69,** compiled, on a machine whose 32 cores had a load of 70 to 90. Each figure is the whole command with `--no-report`. Tarnvale lasts 30 s of the grid's time. All six replays were identical and `held`.
+
+| cores | the live run | three replays | tape in the folder, for each controller and round |
+|---|---|---|---|
+| 8, shared with other tests | 86 s | 18.6, 20.2 and 23.4 s | 1.35 bytes |
+| 3 | 63 s | 29.1, 31.8 and 34.3 s | 1.35 bytes |
+
+A step of 16 controllers took this many virtual rounds of CPU, over 10,000 rounds of each of three seeds, in turn. A virtual round took 59 to 92 µs, and scattered as much as the ratios.
+
+| agent | against the plain scenario | against a virtual run with the like |
+|---|---|---|
+| none | 1.19, 1.14, 0.92 | |
+| a liar that tells the truth | 1.34, 1.48, 1.62 | |
+| a liar that lies | 1.29, 1.58, 1.56 | 1.07, 1.28, 1.26, with an `offset` attack |
+| a detector | 2.12, 1.65, 2.13 | 0.88, 0.79, 0.98, with a user's policy that adds nothing |
+
+**So the target of 1.5 is missed against the plain scenario.** A detector's island does not let its links rest, as under any user's policy, and the plain round has become cheaper since they do.
+
 ## What is left
 
 - With `--spread`, the other hosts have heard a failed host's last rounds, which no tape has. Their state then differs for good. Only a snapshot of each controller, or confirming rounds before they count, would mend that.
