@@ -13,4 +13,4 @@ Giving the gap to an asked share a third of that gain again changed little.
 The mend has a cost, which the wide fuzzer found once in 5,000 runs, with no event. At that droop, a far converter whose neighbors are at a limit needs over 200 rounds to reach the others' share.
 With the full gain on the gap to an asked share it is in time, but the test below fails again. The kept case `a-far-converter-among-dark-neighbors-shares-late` is that expected failure.
 
-The test is `test_a_far_converter_supplies_an_island_of_converters_at_a_limit`, and its noisy form is the expected failure.
+The test is `test_a_far_converter_supplies_an_island_of_converters_at_a_limit`, an expected failure at either noise. [Steadier asked shares](../steadier-asked-shares.md) has the cause that is left, and a patch.

@@ -157,3 +157,22 @@ def test_a_small_bias_of_a_meter_is_marked_in_time_although_a_load_steps_just_af
     step = {"at": 122, "do": "load", "nodes": ["i/a"], "scale": 1.5}
     trial = metered(broken("m", "bias", 0.021, at=109), step, ohm=0.15, seed=153, rounds=309)
     assert trial.promises["caught"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="b signs at one phase of the swing")
+def test_a_healthy_meter_is_not_blamed_for_a_swing_whose_period_divides_a_turn():
+    lines = {"ax": 0.15, "bx": 0.04, "bp": 0.02, "cp": 0.04, "dp": 0.04}
+    isle = {
+        "name": "i",
+        "buses": [
+            *({"name": name, "rating_kw": 50, "load_kw": 10} for name in "abcd"),
+            *({"name": name, "load_kw": 15} for name in "px"),
+        ],
+        "lines": [{"from": a, "to": b, "ohm": ohm} for (a, b), ohm in lines.items()],
+        "meters": [{"name": "m", "bus": "x"}],
+        "links": [list(pair) for pair in ("ab", "ac", "ad", "bc", "bd", "cd", "md", "mc")],
+    }
+    spoof = {"at": 104, "do": "hijack", "nodes": ["i/a"], "attack": "spoof", "every": 3}
+    events = [spoof | {"voltage": 0.0418}, {"at": 0, "do": "link", "nodes": ["i/m"], "loss": 0.2}]
+    tables = {"rounds": 274, "island": [isle], "event": events, "network": {"loss": 0.05}}
+    assert attempt(api.build(tables, seed=5364)).false_alarms == 0

@@ -60,3 +60,13 @@ def test_a_sag_that_hides_an_overload_has_that_cause(tmp_path, scale, cause):
 
     far = next(one for one in run.judge().incidents if one.node == "i/far" and one.breaks)
     assert far.cause == cause
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks one way at a time")
+def test_a_grid_that_is_too_high_at_one_bus_or_too_low_at_another_has_a_cause(tmp_path):
+    """Both hang on one bus, and their lines alone put them over 0.1 apart."""
+    isle = island("i", 4, load_kw=10)
+    isle["buses"] += [{"name": "town", "load_kw": 60}, {"name": "farm", "generation_kw": 70}]
+    isle["lines"] += [{"from": "0", "to": far, "ohm": 0.14} for far in ("town", "farm")]
+    causes = calm(tmp_path / "run", rounds=260, isle=isle, sensors=EXACT).judge().unsafe_incidents
+    assert "none" not in causes

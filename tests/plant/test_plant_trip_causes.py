@@ -110,3 +110,30 @@ def test_a_trip_whose_overcurrent_is_not_on_record_leaves_the_verdict_open(tmp_p
     manifest.write(done.folder, sync=False)
     reasons = gridsieve.open_run(done.folder, workers=1).verdict.inconclusive
     assert "tripped in round 260, and the rounds before are not on record" in str(reasons)
+
+
+def beside_its_twin(folder, lie, scale, **near):
+    """The trips after a step and a lie. Without the lie, the controllers relieve `a` in time."""
+    keys = {"a": near | {"trip_after_ms": 50}, "load_kw": 20, "rounds": 300}
+    step, hijack = load(250, "x", scale), {"at": 251, "do": "hijack", "nodes": ["i/c"]} | lie
+    if run(site(step, **keys), folder / "twin").verdict.trips:
+        pytest.fail("the step alone trips the relay")
+    return run(site(step, hijack, **keys), folder / "lied").verdict.trips
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the judge has no run without it")
+def test_a_step_is_not_the_cause_of_a_trip_that_takes_a_liar_too(tmp_path):
+    trips = beside_its_twin(tmp_path, {"attack": "spoof", "share": 0.3}, 8.5, trip_above=1.0)
+    assert "step" not in [trip.cause for trip in trips]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they know no relay's setting")
+def test_the_controllers_do_not_drift_into_a_tight_relay_beside_a_liar(tmp_path):
+    trips = beside_its_twin(tmp_path, {"attack": "stealth", "direction": 1}, 5, trip_above=0.595)
+    assert all(trip.cause for trip in trips)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a higher mean would help")
+def test_the_others_stay_inside_their_ratings_while_a_slow_genset_ramps(tmp_path):
+    built = site(load(250, "x", 1.65), a={"ramp_kw_per_s": 2}, load_kw=100, rounds=330)
+    assert "none" not in run(built, tmp_path).verdict.unsafe_incidents
