@@ -116,15 +116,17 @@ def test_lost_plant_rows_leave_judged_and_nothing_else(run):
     fails(run, "range", "share estimate outside the range", also=["agreement"])
 
 
+@pytest.mark.parametrize("last_back", [900, 930])
 @pytest.mark.parametrize(
     ("restarted", "age", "is_judged"), [(ISLE, 0, True), (ISLE[1:], 0, False), (ISLE, 1, False)]
 )
 def test_they_excuse_no_estimate_once_all_have_restarted_and_sensed_anew(
-    run, restarted, age, is_judged
+    run, restarted, age, is_judged, last_back
 ):
     run.drop("plant", "node > 'isle' and 850 <= round < 900")
     run.measure("no_plant", 850, 900, *ISLE, detail="rows")
-    run.measure("restart", 850, 900, *restarted, detail="disk=keep")
+    run.measure("restart", 850, 900, *restarted[:-1], detail="disk=keep")
+    run.measure("restart", 850, last_back, restarted[-1], detail="disk=keep")
     run.set("rounds", rows("isle/2", 900), sample_age=age)
     run.set("rounds", rows("isle/5", 1000), est_share=0.9)
     assert (("range", "share estimate outside the range") in broken(run.judge())) == is_judged

@@ -79,9 +79,11 @@ def in_range(isle: Island) -> Iterator[str]:
         if back < isle.rounds:
             judged[back:] &= np.arange(isle.rounds - back)[:, None] >= news(isle, back)
     for start, until in spans(np.isnan(isle.voltage).any(axis=1)):
-        ending = (one for one in isle.faults if one["until"] == until)
-        anew = {one["i"] for one in ending if one["kind"] == "restart"}
-        forgotten = len(anew) == len(isle.nodes) and not isle.column["sample_age"][until:][:1].any()
+        lasting = (one for one in isle.faults if one["round"] < until <= (one["until"] or until))
+        dead = {one["i"] for one in lasting if one["kind"] in ("restart", "lost")}
+        ages = isle.column["sample_age"][until:]
+        reads_back = (ages > np.arange(len(ages))[:, None]).any()
+        forgotten = len(dead) == len(isle.nodes) and not reads_back
         judged[start : until + (0 if forgotten else SETTLE)] = False
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]
     split = isle.size < isle.healthy.sum(axis=1)[:, None]

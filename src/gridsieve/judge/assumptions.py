@@ -42,11 +42,11 @@ def excuses(chunk: Chunk, promise: str) -> Iterator[tuple[str, Array]]:
 
 
 def _remembered(chunk: Chunk, missing: Array) -> Array:
-    """While some controller may know a reading of these rounds. None does once all restart."""
+    """While some controller may know a reading of these rounds. None does once all died."""
     sensed = missing | chunk.sampled(missing[:, None]).any(axis=1)
-    anew = np.asarray(chunk.restarted.all(axis=1))
-    has_survived = windows.latest(sensed) >= windows.latest(anew)
-    return np.asarray(windows.lately(missing, QUIET) & has_survived)
+    all_dead = np.asarray(chunk.setting.timeline.unrecorded[chunk.stretch].all(axis=1))
+    has_survived = windows.latest(sensed) > windows.latest(all_dead)
+    return np.asarray(missing | windows.lately(missing, QUIET) & has_survived)
 
 
 def inside(chunk: Chunk, promise: str) -> Array:
