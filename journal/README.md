@@ -22,7 +22,7 @@ commit that it names. [The manual](../README.md#manual) describes the product as
 | the engines | [The virtual engine: one island at a time, in whole rounds](virtual-engine.md); [What a virtual round costs, and what is left](virtual-cost.md); [Plug-ins that take their process down](native-plugins.md); [A live round costs cache misses, not instructions](live-cost.md); [A live round in place, and what is left of it](round-in-place.md); [A cold round: what it waits for](cold-round.md); [Fewer readings, and the account of a live round](fewer-readings.md); [Where and when controllers run](live-scheduling.md); [Who pays for an overload, and what the storm waited for](overload.md); [One log per host, and faults that the run measures itself](one-log-per-host.md); [A verdict every time on real machines](real-machines.md); [An injected event is a file's event that may come late](injected-events.md); [What was suspected of runs on many hosts, and is no bug](faults-at-a-runs-edges.md); [By default, time waits for a controller that only lacks a core](time-that-waits.md); [An injected event has an identity, and two disks](event-identity.md); [A class means a fork, and a file means a fresh interpreter](a-class-means-a-fork.md); [Each cell keeps its own time](a-time-for-each-cell.md); [One event loop for each host](event-loop.md); [The start of a large fleet](start-of-a-large-fleet.md); [What a live round pays for around the controller](around-the-controller.md); [A commit without the interpreter's lock](native-commit.md); [Who gets a full core in a storm](taking-turns.md); [What time that waits costs, and where its controllers run](the-cost-of-waiting.md); [Leads on live runs that showed no bug](live-leads.md); [Ending a large run](ending-a-large-run.md); [Where a large run's time goes](where-the-time-goes.md); [Hosts that wait for each other](hosts-that-wait-for-each-other.md); [The pace of time that waits, on cores that come and go](noisy-hosts.md); [A cold round pays for pages, not for lines](pages-not-lines.md); [Shifts that follow the links](shifts.md); [What made the peaks dear](the-peaks.md); [Where the squall's time goes, on one host](where-a-squall-goes.md); [A ring of turns on a full core](a-ring-of-turns.md); [Where the squall's time goes, on one host](where-a-squall-goes.md); [A ring of turns on a full core](a-ring-of-turns.md); [Measuring the controllers' lost datagrams](measuring-lost-datagrams.md); [One fixed copy of the user's files](one-fixed-copy.md); [A deputy beside the caller's threads](a-deputy-beside-threads.md); [`held` means that the scenario ran](held-means-that-it-ran.md); [What the mends of today's hosts ask of the ledger](what-the-ledger-must-handle.md); [The ledger](the-ledger.md); [The way into a run](the-way-into-a-run.md); [Orders and news on the ledger](orders-and-news-on-the-ledger.md); [Switching to the ledger](switching-to-the-ledger.md); [The launcher on the ledger: cells](cells-on-the-ledger.md); [Resuming on one machine](resuming-on-one-machine.md); [Restoring an island from its log](restoring-an-island.md); [`--spread` on the ledger](helpers.md); [What `gather` may say without the ledger's verdict](gathering-from-a-minority.md); [Measuring loss within one host](loss-within-a-host.md); [Calling a user's policy](calls-to-a-users-policy.md); [Watching a user's code](watching-a-users-code.md); [What a calm round still waited for](gaps-in-the-prefetch.md); [Isolation records in an attack's peak](records-in-the-peak.md); [What an island of 256 waits for](large-islands.md) |
 | records | [Reading a run from the ledger's spans](judging-by-spans.md); [The tape, and replaying a live run](tape.md); [The log, gathering and the manifest](log.md); [An hour of 1,000 controllers: what gathering and judging need](long-runs.md); [The store: fixed pages, overwritten in place](store.md); [Gathering that cannot lose a run](safe-gathering.md); [Recording what was sent and what arrived](recorded-deliveries.md); [Each observation has a type](typed-observations.md); [Small records](small-records.md); [Thinning a soak to a budget of disk](thinning.md); [Results that cannot be made again](results-that-cannot-be-made-again.md) |
 | tools | [What each command costs](command-cost.md); [One chart stack: Vega-Lite](one-chart-stack.md); [The live page](live-page.md); [What a sweep keeps of each run, for ROC curves](detector-study.md); [A user's program as a controller, and a scenario as a gate](own-firmware.md); [A rig as the plant](modbus-rig.md); [The site study](site-study.md); [Merged rounds are bands, and rounds near events are not merged](bands-for-merged-rounds.md); [Published defences as baselines](published-defences.md); [Feeds for operators](feeds.md); [Firmware that screens](firmware-that-screens.md); [After a program's last answer](after-a-programs-last-answer.md); [Screening a recorded incident](a-recorded-incident.md); [The data set of `export`](the-data-set.md); [The verdict's figures on the pages, and reclosings](sections-on-the-pages.md) |
-| installing and testing | [Tests run against a compiled install](compiled-install.md); [Tests on the wall clock run side by side](tests-side-by-side.md); [CI in 15 minutes](ci-in-15-minutes.md); [Finding the tests that fail by chance](failures-by-chance.md); [The review of changed tests](the-review-of-changed-tests.md); [What each release mended](mends-by-release.md); [Every step to upgrade, up to 0.4.1](upgrades-by-release.md) |
+| installing and testing | [The checks before the release of 0.5.0](the-checks-before-0.5.0.md); [Tests run against a compiled install](compiled-install.md); [Tests on the wall clock run side by side](tests-side-by-side.md); [CI in 15 minutes](ci-in-15-minutes.md); [Finding the tests that fail by chance](failures-by-chance.md); [The review of changed tests](the-review-of-changed-tests.md); [What each release mended](mends-by-release.md); [Every step to upgrade, up to 0.4.1](upgrades-by-release.md) |
 
 ## Partly replaced
 

@@ -99,6 +99,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [After a rejoin, a run ignored its budget of disk](a-rejoin-ended-the-thinning.md)
 - [Another host's log passed for a changed input](another-hosts-log-passed-for-a-changed-input.md)
 - [A write to MinIO failed after a refused one](a-write-to-minio-failed-after-a-refused-one.md)
 - [Host 0 exited before the parts that it had started](host-0-exited-before-its-parts.md)

@@ -12,6 +12,6 @@ Found by the models that mended the same mistake in a scenario's tables. A table
 
 **What would not do.** A fixed limit refuses the faults of a long soak, and a fixed ratio refuses a calm run. A limit for each whole file refuses a run with many liars, so long tables are counted by the rounds that are read together. The first version counted a short table's files as it read them, and had spelled out a gigabyte by the time that it refused.
 
-**Open.** A thinned round takes as long to judge as any other, and an honest soak may have thinned nearly all of its rounds. So a small folder that claims to have done that, or to have had a long fault, still takes hours. The judge would have to step over such spans. The test is marked as expected to fail. A Parquet footer that understates its pages is believed, as `test_a_footer_that_understates_its_pages_is_not_believed` shows. PyArrow gives neither a page's header nor a pool with a limit, so a check needs a parser of our own for each page. That was not built. The counts inside a checkpoint are not checked either, and a profile's times take far more than is counted for them. `test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused` and `test_so_does_one_with_a_column_of_times` are expected to fail.
+**Open.** A thinned round takes as long to judge as any other, and an honest soak may have thinned nearly all of its rounds. So a small folder that claims to have done that, or to have had a long fault, still takes hours. The judge would have to step over such spans. The test is marked as expected to fail. A Parquet footer that understates its pages is believed, as `test_a_footer_that_understates_its_pages_is_not_believed` shows. PyArrow gives neither a page's header nor a pool with a limit, so a check needs a parser of our own for each page. That was not built. A checkpoint's arrays are counted, but the indexes in its pickle are not, and a profile's times take far more than is counted for them. `test_a_checkpoint_of_a_few_bytes_takes_little_memory` and `test_so_does_one_with_a_column_of_times` are expected to fail.
 
 This limit later [refused sound runs](the-limit-on-strangers-folders-refused-sound-runs.md).

@@ -369,14 +369,26 @@ def test_a_hosts_database_that_is_not_as_gridsieve_makes_it_counts_as_damaged(tm
         SqliteDisk(path, read_only=True)
 
 
-def test_segments_that_a_ledger_only_claims_take_no_memory(shell):
+def gather_forged(shell, kind, **fields):
+    """A real store, whose one entry of this kind has these fields and a right checksum."""
     with tarfile.open(Path(__file__).parents[1] / "formats/ledger-5/store.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(shell.folder)
     paths = {int(path.name): path for path in shell.folder.glob("store/ledger/0/[0-9]*")}
     found = {at: entries.decode_entry(at, path.read_bytes()) for at, path in paths.items()}
-    (at,) = (at for at, entry in found.items() if isinstance(entry, entries.Fence))
-    forged = msgspec.structs.replace(found[at], end=10**9)
+    (at,) = (at for at, entry in found.items() if isinstance(entry, kind))
+    forged = msgspec.structs.replace(found[at], **fields)
     paths[at].write_bytes(entries.encode(Name(LEDGER, at), forged))
-    status, said = capped(shell, "gather", "new", "--store", "store", "--no-report")
+    return capped(shell, "gather", "new", "--store", "store", "--no-report")
+
+
+def test_segments_that_a_ledger_only_claims_take_no_memory(shell):
+    status, said = gather_forged(shell, entries.Fence, end=10**9)
     assert status == 3 and "not all logs could be fetched" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right checksum is believed")
+def test_a_forged_order_is_named_without_a_traceback(shell):
+    event = {"at": 5, "do": "no such kind", "nodes": ["b/2"]}
+    payload = msgspec.msgpack.encode({"type": "Injected", "event": event})
+    assert "Traceback" not in gather_forged(shell, entries.Order, payload=payload)[1]
