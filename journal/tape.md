@@ -73,10 +73,11 @@ Later, every fourth of its islands replayed identically in 18.0, 26.1 and 29.0 s
 **A step** of 16 controllers takes this many virtual rounds of CPU, on three seeds: 0.8 to 1.0 without an agent, 1.2 to 1.3 with an idle liar, 1.1 to 1.5 with one that lies, and 0.9 to 1.2 with a detector.
 Six later runs on a crowded machine gave 1.0 to 1.3, 1.3 to 1.6, 1.4 to 1.9 and 1.1 to 1.3. Against a virtual round that has a liar too, one that lies took 1.0, 1.2 and 1.5.
 
-**At 84d0df69,** compiled, on a machine whose 32 cores had a load of 70 to 90. Each figure is the whole command with `--no-report`. Tarnvale lasts 30 s of the grid's time. All six replays were identical and `held`.
+**At 84d0df69,** compiled, on a machine whose 32 cores had a load of 70 to 90. Each figure is the whole command with `--no-report`. Tarnvale lasts 30 s of the grid's time. All nine replays were identical and `held`.
 
 | cores | the live run | three replays | tape in the folder, for each controller and round |
 |---|---|---|---|
+| 8 of its own | 39 s | 17.6, 17.5 and 17.7 s | 1.35 bytes |
 | 8, shared with other tests | 86 s | 18.6, 20.2 and 23.4 s | 1.35 bytes |
 | 3 | 63 s | 29.1, 31.8 and 34.3 s | 1.35 bytes |
 
