@@ -60,6 +60,6 @@ This is the part of 300,000 rounds that lay in a silence, on a model of one link
 | 30% | 1.5% | 100% | 100% | 100% |
 | 50% | 69% | 100% | 100% | 100% |
 
-So a busy link that still connects is excused less than it was. At first a silence ended with the sum's peak. That left out the last 12 rounds of a fault of 100, so it now ends with the last loss before the sum is back at 0.
+On the ring, silences now cover 97% of the rounds at a loss of 25%, and none at 10%. A busy link that still connects is excused less than it was. At first a silence ended with the sum's peak. That left out the last 12 rounds of a fault of 100, so it now ends with the last loss before the sum is back at 0.
 
 **Left:** a real loss of up to a fifth is no fault, even where it comes on top of the scenario's own.
