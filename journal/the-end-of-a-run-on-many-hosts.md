@@ -42,7 +42,8 @@ The seeds are those of [the check from outside](the-second-check-of-failing-host
 | Two hosts made the folder, and one then lacked a segment (4014). | Only that pair could not reach each other. Host 0 sent the others home. | A host asks its neighbors on the ring whether they hear host 0, and they pass the dismissal on. |
 | "No host that answers has" a segment (3414, which did not show again). | Perhaps one of the last two. Or several segments had unfinished votes, and reads side by side overwrote each other's memory of those. | That is kept for each name. |
 | A feed showed marks that the folder lacks (3306). | A failed read let the next epoch be told first. The old log's void marks were then counted by the new epoch's rounds. | Each epoch's go by its own. |
-| Tracebacks from a host that gave up (3174). | Reads that were waiting for the others went on to a disk that had been closed. I found this by reading, and the seed did not fail again. | They fail like any read. |
+| Tracebacks from a host that gave up (3174). | Reads that were waiting for the others went on to a disk that had been closed. I found this by reading, and seed 5056 then printed the same error. | They fail like any read. |
+| A host was still there 30 s after its notice, while its folder store hung (5057). | By reading, it waited to tell the rest of a lost host's log. Only some waits had a limit. | Once its 4 s are over, every slow call on its loop is given up. |
 | No `summary.json` on a shared file system. | The next host found the folder finished, and left. | It saves that file. |
 | A helper ran its own hijacks while it was cut off from the plant. | Its time stopped only for events of the hosts that were away. | Without the plant, it stops for all. |
 | One fetch's progress prolonged another's patience. | They shared a counter. | Each has its own. |

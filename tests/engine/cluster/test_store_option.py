@@ -93,6 +93,29 @@ def test_a_host_leaves_on_notice_although_its_store_hangs(start, write, patched,
     assert "all is saved" not in run.text
 
 
+OTHERS_LOGS_HANG = """
+import threading
+from gridsieve.engine.live.following import Logs
+from gridsieve.ledger.detached import detached
+def glances(self, writer, look, glances=Logs.glances):
+    if not self.is_own(writer):
+        self._seat.loop.run(detached(threading.Event().wait))
+    return glances(self, writer, look)
+Logs.glances = glances
+"""
+
+
+def test_even_if_it_has_yet_to_tell_of_a_log_in_there(part, write, patched):
+    write(scenario(ENDLESS, islands=2))
+    env = patched(OTHERS_LOGS_HANG)
+    first, second = (part(index, 2, "--store", "store", env=env) for index in range(2))
+    second.logs(10, island=1)
+    second.process.terminate()
+    first.says("has left")
+    first.process.terminate()
+    first.ends(3)
+
+
 EACH_READ_FAILS_ONCE = """
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.ledger.folder import FolderStore

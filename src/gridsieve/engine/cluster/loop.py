@@ -14,6 +14,7 @@ Result = TypeVar("Result")
 Work = Coroutine[Any, Any, Result]
 
 BLOCKING_CALLS = 16  # at once; a thread is started only when the others are busy
+_PROMPT_S = 0.25
 _M_ARENA_MAX = -8
 _CLOSED = "this host has left the run"
 
@@ -58,6 +59,7 @@ class Loop:
         self._loop.set_default_executor(ThreadPoolExecutor(BLOCKING_CALLS, "blocking"))
         self._thread = Thread(target=self._loop.run_forever, name="hosts", daemon=True)
         self._starting, self._is_closed = Lock(), False
+        self.is_overdue: Callable[[], bool] = bool  # then ``run`` gives up whatever is slow
 
     def start(self, work: Work[Result]) -> Job[Result]:
         """A thread that outlasts the loop, as one that serves the operator may, gets an error."""
@@ -68,8 +70,19 @@ class Loop:
             return self._start(work)
 
     def run(self, work: Work[Result]) -> Result:
+        job = self.start(work)
+        while not job.is_done(_PROMPT_S):
+            if self.is_overdue():
+                job.close()
+        return self._result(job)
+
+    def finish(self, work: Work[Result]) -> Result:
+        """As ``run``, for work that waits for no store, and so is never given up."""
+        return self._result(self.start(work))
+
+    def _result(self, job: Job[Result]) -> Result:
         try:
-            return self.start(work).result()
+            return job.result()
         except asyncio.CancelledError:
             raise ConnectionAbortedError(_CLOSED) from None
 

@@ -230,11 +230,11 @@ class Seat:
         if self._running is not None:
             self._running.close()
             self.logs.close()
-        self.loop.run(self._keeping.aclose())
+        self.loop.finish(self._keeping.aclose())
 
     def close(self) -> None:
         self.close_store()
-        self.loop.run(self._listening.aclose())
+        self.loop.finish(self._listening.aclose())
         self.loop.close()
 
     def duties(self) -> dict[int, Duty]:
@@ -331,7 +331,7 @@ class Seat:
         async def call() -> Result:
             return function(*arguments)
 
-        return self.loop.run(call())
+        return self.loop.finish(call())
 
     def _raise_what_ended_it(self) -> None:
         if self._running is not None and self._running.is_done():
