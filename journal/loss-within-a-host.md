@@ -62,4 +62,6 @@ This is the part of 300,000 rounds that lay in a silence, on a model of one link
 
 On the ring, silences now cover 97% of the rounds at a loss of 25%, and none at 10%. A busy link that still connects is excused less than it was. At first a silence ended with the sum's peak. That left out the last 12 rounds of a fault of 100, so it now ends with the last loss before the sum is back at 0.
 
+A model that reviewed this found that the sum between hosts was full again after each loss within a silence, as the holes so far were kept as one row. So a silence hardly ended. On the model of one link, 100 rounds at a loss of 40% were followed by 4,800 at 10%, and the silence took 498 rounds in the median of 20 seeds. At 15% it took 2,957. The holes are now joined only where the sum is full, which gives 162 and 242.
+
 **Left:** a real loss of up to a fifth is no fault, even where it comes on top of the scenario's own.

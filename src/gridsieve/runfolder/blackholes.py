@@ -91,7 +91,8 @@ class _Link(Struct, array_like=True):
             lost = sum(hole.lost for hole in self.short)
             whole = replace(self.short[0], until=until, lost=lost, last_loss=last.last_loss)
             self.lossy = [*(one for one in self.lossy if one.start != whole.start), whole]
-            self.short = [whole]
+            if losses.is_full:  # else, taken as one row, they would fill it again
+                self.short = [whole]
 
 
 class BlackHoles(Struct):

@@ -20,6 +20,10 @@ class Losses:
         self.since = 0  # the round in which that was last so
         self._is_silent = False  # from then on
 
+    @property
+    def is_full(self) -> bool:
+        return self.owed == _MOST_OWED
+
     def arrive(self, datagrams: int) -> None:
         self.owed = max(self.owed - datagrams, 0)
 

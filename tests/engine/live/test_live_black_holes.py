@@ -17,6 +17,7 @@ from gridsieve.records.parcel import Parcel
 from gridsieve.records.raw import LISTENING, RECEIVED, SENT, SENT_PER_DELAY, Notes, RoundLog
 from gridsieve.records.segment import SegmentKey
 from gridsieve.runfolder.assembly import Bookmark, IslandRows, Tabled
+from gridsieve.runfolder.blackholes import _Link
 from gridsieve.system.rounds import NEVER
 
 ROUNDS, FAULT = 400, range(100, 200)
@@ -247,3 +248,10 @@ def test_so_is_a_delay_that_is_too_long_only_with_the_stated_one(start, write, m
     first.ends(0)
     assert first.faults("silence", node="isle-0/0", peer="isle-0/1", detail="datagrams")
     assert not first.faults("silence", node="isle-0/3", detail="datagrams")
+
+
+def test_a_silence_ends_once_the_link_has_made_up_for_it_though_it_still_loses_a_tenth():
+    link, lost = _Link(), {*range(100, 200, 2), *range(200, 1000, 10)}
+    for round in range(1000):
+        (link.lose if round in lost else link.arrive)(round, 100)
+    assert [(hole.start, hole.until) for hole in link.lossy] == [(100, 271)]
