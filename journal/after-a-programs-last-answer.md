@@ -22,7 +22,10 @@ A live crash still kills the node on time. The fork server keeps the program unt
 
 **Wrong guess.** I took a `wchan` of 0 for a kernel that does not tell. A test of a hang then passed as `held`. Linux's scheduler leaves a task on its queue for a while after it falls asleep, and shows 0 until then: in 14 of 120 first sleeps on three crowded cores. The watch now looks again, and asks about the program's keeper to find a kernel that never tells. On such a kernel any sleep still passes for a wait.
 
-**What it costs.** A program that only ever polls gets 1 s more at the run's end, and then a blank before the end of its input. One that never sleeps can run for 1 s beside its successor after a live crash.
+**The blank still lost files.** A model that reviewed this ran 13 sound programs in C, Python, Node, Java and the shell against the last release. Four of them now failed on the blank before they saved their files. Three looked for input with `poll` or `select` and no timeout, and then read a whole line. One sat behind a wrapper that used `splice`, which sleeps in `pipe_wait_readable`.
+That sleep now counts as a wait, and so does `pipe_wait`, the name before Linux 5.6 (not tried). At the run's end, a program gets no blank if it has slept 10 times or spent 10 ticks in the kernel during its 1 s, as any polling loop does. Only input could tell it from one that hangs in such a loop, and no input is harmless then. One that sleeps for good, or only computes, is still found.
+
+**What it costs.** A program that only ever polls gets 1 s more at the run's end. One that never sleeps can run for 1 s beside its successor after a live crash.
 
 **What no rule can tell.** A program with a thread in `read`, `poll` or `select` is ready for its next line. It may have a timer that is about to kill it, but so has a sound program with a watchdog. The kernel does not say what a thread polls for, so a wait on a socket with a timeout passes too. `test_two_worlds_are_alike_once_it_waits_for_input` has two such worlds.
 

@@ -27,6 +27,22 @@ while (more := sys.stdin.buffer.raw.read(4096)) != b'':
     time.sleep(0.001)
 open('saved', 'w').close()
 """
+# It reads a whole line once there is any input, and would fail on a last one that is blank.
+PEEKS = """
+while True:
+    while not select.select([0], [], [], 0)[0]: {}
+    if not (line := sys.stdin.readline()): break
+    print(line.split()[0], line.split()[2], flush=True)
+open('saved', 'w').close()
+"""
+# A wrapper passes its input on without reading it.
+SPLICES = """
+ours, theirs = os.pipe()
+if not os.fork():
+    while os.splice(0, theirs, 4096): pass
+    os._exit(0)
+os.dup2(ours, 0); os.close(theirs)
+"""
 # It has a timer running whenever it waits for a line.
 SELECTS = """
 while select.select([0], [], [], 30)[0] and (words := sys.stdin.readline().split()):
@@ -64,6 +80,11 @@ def test_one_that_dies_before_it_is_back_at_its_input_fails_the_run(shell, engin
     assert f"isle/0: in round {last}, program" in said
 
 
+def test_one_that_only_computes_after_the_runs_last_answer_hangs(shell):
+    body = READS.format(AT_THE_END, "all(iter(lambda: 1, 0))")
+    assert "hangs after its answer" in failures(shell, "virtual", body, timeout_s=2)
+
+
 def test_however_long_that_takes(shell):
     body = READS.format(AT_THE_END, "time.sleep(1.5); os._exit(7)")
     assert "exited with status 7" in failures(shell, "virtual", body)
@@ -83,8 +104,14 @@ def test_one_that_never_comes_back_hangs(shell, engine):
         ("virtual", POLLS),
         live(READS.format(BEFORE_THE_CRASH, SLEEP)),
         live(POLLS),
+        ("virtual", PEEKS.format("time.sleep(0.001)")),
+        ("virtual", PEEKS.format("os.sched_yield()")),
+        ("virtual", SPLICES + READS.format(AT_THE_END, "pass")),
     ],
-    ids=["sleeps at the end", "knows the end", "polls", "sleeps as it crashes", "polls live"],
+    ids=[
+        *("sleeps at the end", "knows the end", "polls", "sleeps as it crashes", "polls live"),
+        *("peeks and naps", "peeks and never sleeps", "is spliced"),
+    ],
 )
 def test_one_that_comes_back_is_sound_and_ends_in_order(shell, engine, body):
     assert not failures(shell, engine, body, expect=0)

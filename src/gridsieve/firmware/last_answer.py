@@ -12,13 +12,15 @@ from gridsieve.firmware.grace import LOOK_S, Grace
 from gridsieve.firmware.program import Pipes
 from gridsieve.system import kernel
 
+_LOOPING = 10  # stirrings within its grace
+
 
 class LastAnswer:
     """A program is done with it once it is back at its input.
 
     If the kernel does not show it waiting there, it is sent a blank, which is no line yet.
     ``is_dismissed``: the run is over. So it may exit, and it will read on to the end of its input,
-    where a blank could upset it.
+    where a blank could upset it. One that goes round a loop may be polling, and then gets none.
     """
 
     def __init__(self, node: str, pipes: Pipes, *, is_dismissed: bool) -> None:
@@ -26,6 +28,7 @@ class LastAnswer:
         self._is_dismissed = is_dismissed
         self._grace = Grace(pipes.pid)
         self._has_blank = False
+        self._stirrings = _stirrings(pipes) if is_dismissed else 0
 
     def is_done(self) -> bool:
         """Raises ``SimulatorError`` if it has died, or has had its ``timeout_s``."""
@@ -50,8 +53,11 @@ class LastAnswer:
             waits = _waits(pipes)
             if True in waits or (None in waits and not _tells_of_sleeps(pipes)):
                 return True
-            if not (has_time and (self._is_dismissed or None in waits)):
-                self._has_blank = pipes.send_blank()
+            if has_time and (self._is_dismissed or None in waits):
+                return False
+            if self._is_dismissed and _stirrings(pipes) - self._stirrings >= _LOOPING:
+                return True
+            self._has_blank = pipes.send_blank()
         return False
 
 
@@ -69,13 +75,19 @@ def failures(answers: list[LastAnswer]) -> Iterator[SimulatorError]:
             time.sleep(LOOK_S)
 
 
+def _threads(pipes: Pipes) -> list[tuple[int, int]]:
+    with suppress(OSError):  # it has been reaped
+        return [(pid, one) for pid in kernel.family(pipes.pid) for one in kernel.own_threads(pid)]
+    return []
+
+
 def _waits(pipes: Pipes) -> set[bool | None]:
     """For each of its threads, whether that may be waiting for its input."""
-    with suppress(OSError):  # it has been reaped
-        family = kernel.family(pipes.pid)
-        threads = ((pid, number) for pid in family for number in kernel.own_threads(pid))
-        return {kernel.may_await(*thread, pipes.input) for thread in threads}
-    return set()
+    return {kernel.may_await(*thread, pipes.input) for thread in _threads(pipes)}
+
+
+def _stirrings(pipes: Pipes) -> int:
+    return sum(kernel.stirrings(*thread) for thread in _threads(pipes))
 
 
 def _tells_of_sleeps(pipes: Pipes) -> bool:

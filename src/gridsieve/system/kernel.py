@@ -62,6 +62,15 @@ def thread(pid: int, number: int) -> Thread:
     return Thread("X", 0.0)
 
 
+def stirrings(pid: int, number: int) -> int:
+    """A thread's sleeps, plus its ticks in the kernel. Any loop that looks for input adds some."""
+    path = f"/proc/{pid}/task/{number}"
+    with suppress(OSError), open(f"{path}/status", "rb") as status:
+        sleeps = next(line.split()[1] for line in status if line.startswith(b"voluntary"))
+        return int(sleeps) + int(_stat(path)[_OWN_TICKS][1])
+    return 0
+
+
 def sleeps_in(pid: int, number: int) -> str:
     """The kernel's function in which a thread sleeps. Nothing of use where it does not say."""
     with suppress(OSError), open(f"/proc/{pid}/task/{number}/wchan", "rb", 0) as file:
@@ -78,7 +87,7 @@ def may_await(pid: int, number: int, pipe: int) -> bool | None:
     place = sleeps_in(pid, number)
     if place in ("", "0"):
         return None if thread(pid, number).state == "S" else False
-    if "pipe_read" not in place:
+    if "pipe_read" not in place and "pipe_wait" not in place:  # in a splice, or before Linux 5.6
         return "poll" in place or "select" in place
     try:
         with open(f"/proc/{pid}/task/{number}/syscall") as call:
