@@ -28,6 +28,8 @@ For those, the judge read and checked the host's whole log again, with all that 
 
 That is one run each on 70 MB of logs, and the records were the same. I estimate 30 to 40 times those bytes on a host of the trial, and it had several cells. That would be most of the 51 s, but **it is an extrapolation, and only another trial can confirm it.**
 
+The live run on 3 cores, once more on 0a500d24, ended its cells 0.2 to 0.4 s after their last rounds, and had its verdict after 0.3 s. Its short tables and stores equalled those that `gather` made from the store, and its verdict `verify`'s.
+
 One more guess was wrong, by reading. The launcher waits for its judge for 1 s and the judge's CPU time over the cores, which in the trial was about 51 s. But that wait ends as soon as the judge has ended its step.
 
 ## Hosts that left, or waited in silence

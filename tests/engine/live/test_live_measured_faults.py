@@ -22,6 +22,7 @@ from gridsieve.records.observations import (
     MonitorGap,
     OrderPosted,
     OrdersRead,
+    Postponed,
     Prolonged,
     Restarting,
     Signalled,
@@ -398,6 +399,24 @@ def test_a_stop_that_a_new_crew_runs_again_did_not_last_from_its_first_run_on(do
     owner = life(0, Prolonged(800, 0, 0, 804))
     found = derive(owner, lost, again, events=[{"at": 210, "until": 214, "do": do, "nodes": [B]}])
     assert (rounds_of(found), spans(found, "restart")) == ([(0, 800, 804)], [(210, 800)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it begins at the node's last row")
+def test_an_outage_does_not_take_the_logged_rounds_of_a_crash_just_before_it():
+    """Another event of that node in those rounds then counts as not simulated."""
+    killed = life(1, Signalled(758, B, 758), rounds=768, end=None, successor=775)
+    crash = {"at": 758, "until": 773, "do": "crash", "nodes": [B]}
+    found = derive(killed, life(1, first=775), events=[crash], rows={B: [(758, 775)]}, end=ROUNDS)
+    assert spans(found, "restart") == [(768, 775)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no signal of its own")
+def test_a_late_crash_that_finds_its_node_down_begins_when_it_came():
+    seen = Signalled(520, B, 520), Postponed(521, B, 753, 1), Signalled(900, B, 900)
+    lives = life(0, obeyed(723, 1), Prolonged(723, 1, 0, 753)), life(1, obeyed(723, 1), *seen)
+    rounds = (520, 900), (318, 348)
+    crashes = [{"at": at, "until": until, "do": "crash", "nodes": [B]} for at, until in rounds]
+    assert rounds_of(derive(*lives, events=crashes, injected=[1]))[1] == (1, 723, 753)
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
