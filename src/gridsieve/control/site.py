@@ -252,10 +252,6 @@ class Grid:
         only = self._only_make
         return self._makes[node] if only is None else only
 
-    def voltage_room(self, voltage: float) -> float:
-        """How far inside the limits it is."""
-        return min(voltage - self.low_voltage, self.high_voltage - voltage)
-
     def turn(self, node: i64, date: i64) -> i64:
         """The number of a node's turn to sign a reading. The nodes' turns are staggered."""
         return (date * self.size + node * self.turn_rounds) // (self.turn_rounds * self.size)
