@@ -6,6 +6,7 @@ import re
 import shutil
 import sqlite3
 import struct
+import sys
 import tarfile
 import time
 import tracemalloc
@@ -337,7 +338,12 @@ def test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused(monkey
         progress.loads(pickle.dumps([Copy() for _ in range(120)]), None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle makes room up to any index")
+@pytest.mark.xfail(
+    sys.version_info < (3, 15),
+    strict=True,
+    raises=AssertionError,
+    reason="pickle makes room up to any index",
+)
 def test_a_checkpoint_of_a_few_bytes_takes_little_memory():
     tracemalloc.start()
     try:
