@@ -124,3 +124,27 @@ A host read its whole log again for each cell that it closed, which was 78% of a
 
 **At the target's size, does the verdict now come within 10 s, and does an attack that falls on the notice still end `held`?** If the verdict is late, the times of the store's objects will say which step took it.
 Late orders, fencing and the measure of lost datagrams have also changed since the third trial, and have only run on one machine. The hosts are as before: 20, then 13, then 14 new ones.
+
+## The fourth trial
+
+It ran 109ee1b1 on `python -m bench.outlive scenario 10000 90000 7104`: 9,993 controllers in 457 islands. Nothing sampled the processes this time. This is one run.
+The seven hosts were destroyed within a second of the first isolation. The notice came a second after the first isolations of 98 injected liars. The quickest 91 islands had reached that round, and 20 of those liars had been isolated. The others began after the resume.
+
+All seven promises held. All 751 liars were isolated, at a median of 1 round and at most 6, and no honest node. `verify` gave the same summary, key for key, in 186 s on 8 cores.
+I did not compare the feed from before the notice with the tables row by row, as I had fetched the wrong table when I gave the machines back.
+
+| | median | 90% | the last | the third trial's last | target |
+|---|---|---|---|---|---|
+| Seconds from the loss of 7 hosts until their 162 islands ran again | 40 | 46 | 49 | 56 | 60 |
+| Seconds from the notice to the exit, with all saved | 1.4 | 1.8 | 2.0 | 5.7 | 5 |
+| Seconds from the resume's command until the islands ran again | 16 | 30 | 33 | 41 | |
+| Rounds skipped, at either | 0 | 0 | 0 | 0 | 200 |
+| Wall time over grid time, of the islands that the 13 took over | 1.18 | 2.06 | 2.39 | 6.08 | |
+| The same of all islands, on the 14 | 1.00 | **1.20** | **1.59** | 1.79 | 1 |
+| Seconds from the last round to the verdict | | | 8.5 | 51 | 10 |
+
+The last cell's end was in the ledger 3.1 s after its last round, and the verdict 5.2 s later. Host 0 then took 174 s to collect 11 GB of tables, and 49 s for the report.
+**My guess about the 51 s was wrong:** on one machine the judge was never behind. But these were other machines than in the third trial, and a round cost 94 µs against 108, so not all of the gain need be the mend's.
+
+**The tail is now the largest loss.** The first cell ended 526 s after the resume's command, half of them after 602 s, and the last after 863 s. The slowest host was losing 26% of its cores to the hypervisor when I looked.
+In that sample the hosts that had ended had run 3 cells, and those that were still full 5 to 9. They had also begun from later rounds, so this does not show what a cell costs. Nothing moves an island to a host that has ended its own.
