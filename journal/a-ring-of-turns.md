@@ -62,3 +62,17 @@ Without the right to raise its priority, a plant now asks for a short slice. Els
 
 **On a slow machine the ring did not bound the gaps.** Five runs on 8 cores missed 22 to 41%, with longest gaps of 18 to 25, although two of them lost under a second to the hypervisor. An even ring would give 3 or 4.
 I did not trace that. Turns of over a slice count as other programs' time, so a core in a deep overload may pass for one that is not full. The switch that never let anybody leave had gaps of 5 and 9.
+
+## The long gaps, traced
+
+**That guess was wrong.** I read each core's share every 50 ms, in three squalls on 8 cores of a crowded Zen 5. Through the attack it stayed at 0.7 or more, but for one look at one core. The run with gaps of 30 had one core at 0 to 0.1 for 0.3 s, at rest.
+
+Three more runs had `perf record -C` on those cores. They had gaps of up to 115, 44 and 56 rounds. In each, a thread of the kernel held some core for 0.2 to 2 s at a time: `kcompactd` in one, and DAMON's `kdamond` in two.
+Both were walking the mappings of pages, and a page of the fork server has a thousand of those.
+
+Such a thread took up to 98% of its core, and not a 126th. I infer that this is Linux's autogroups: the run's session has the weight of one process, spread over all its cores. A controller must run once before it can leave its core, and 125 of them then need over ten rounds for that.
+
+| remedy | why it was not built |
+|---|---|
+| The monitor moves a starved core's controllers from outside. | It is in the same group, and may be on that core. Seven cores do not carry the squall either. This is the lead for 12 cores or more. |
+| The workers get a session of their own, with a higher weight. | It needs root, the launcher would starve instead, and a signal to the terminal's group would no longer reach them. |

@@ -71,3 +71,19 @@ A user's code may read files that no mark covers, so its runs are still repeated
 - **`export --csv` spells numbers.** Over half of it is Arrow's CSV writer and the kernel's taking 830 MB. Without `--csv`, a folder of 43 MB gives 54 MB.
 - **`check` is mostly its rehearsals.** They are now judged from their logs, without tables. With that and a cheaper round, 100 islands of 16 took 5.7 to 6.9 s on four cores, from 6.0 to 9.9, with the same JSON. 9cd4876 took 7.6 to 8.6.
   The rounds themselves are the largest part of the rest, so it would have to try fewer of them to be several times quicker.
+
+## For 0.5.0
+
+`verify`, `report` and `gather` had become 12 to 29% slower than at `a3b90305`. For a small folder that is about 0.1 s, and imports explain only part of it.
+For 1,600 controllers, gathering itself cost the same in a profile, and judging 14% more. That is spread over the new rules for sections, outages and recorded faults, of which none has over 6%.
+
+**The exit does matter, against the finding above.** `verify` of 16 controllers, three runs each in turn on a crowded Zen 5:
+
+| | seconds |
+|---|---|
+| as before | 0.77–0.84 |
+| **all objects are frozen at the exit,** so that Python does not collect its modules | 0.69–0.71 |
+| that, and a collection only after 50,000 new objects | 0.62–0.67 |
+| that, and no collection at all | 0.51–0.62 |
+
+Only the first change is kept, since a run's forks would inherit the others. I feared for files that a plug-in leaves open, but no plug-in runs in the command's own process.

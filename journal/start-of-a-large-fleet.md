@@ -30,3 +30,29 @@ About 2 s of CPU on host 0 still grow with the fleet: loading, the checks and th
 | Four threads fill the key tables. | One took 1.3 s, and the forks were done by then. |
 
 Together, on 16 cores of a noisy machine, 7.1, 7.2 and 7.7 s became 5.3, 5.3 and 5.9. They were not timed apart.
+
+### What is left of it
+
+These are means over the squall's controllers, from one start on 8 cores of a crowded Zen 5. The fork servers spent another 5.6 ms on each, much of it for 419 mappings.
+
+| step | ms of CPU | page faults |
+|---|---|---|
+| the fork's first steps, its huge page and its config | 6.5 | 639 |
+| its loop and its store's thread | 2.1 | 223 |
+| the first collection of garbage | 1.0 | 161 |
+| the store | 2.9 | 177 |
+| the stand-in, and its 32 rounds | 6.6 | 236 |
+| the real node, the drill and the key tables | 3.5 | 148 |
+| trimming the heap, and the walk | 1.3 | 41 |
+
+Before the first fork, the launcher works alone for 1.5 s. **No step is large, so the start was not halved.**
+
+| change | gain |
+|---|---|
+| The fork server empties Python's free lists once. A full collection does that, and so wrote to inherited pages although all objects were frozen. | The first collection takes 0.25 ms and 6 faults. |
+| Where time waits, the warm-up has only its 12 cold rounds, and nobody looks for other programs. The rest serves strict time alone. | By the pace's formula, 0.3 s for a small fleet and 0.7 s for 1,000 on 8 cores. It was not timed apart. |
+| Not kept: fewer collections in the launcher. | 0.08 s of the start, for a later end of any garbage in a long run. |
+| Not built: pickle each island's shared part once. | At most 0.5 s, and the controllers' objects would no longer lie together. |
+
+The end was not shortened either. Of 5.3 s on 8 cores, the workers' end has 0.7, the judge 1.6, the tables 1.6, and syncing and moving 1,000 stores' folders 1.4.
+Leaving an unchanged store out of the draft would save most of the last. That changes what a kill during a gathering leaves, and was not worth a second.

@@ -73,3 +73,8 @@ Bold ones are over 10% slower. For `verify` and `gather` that is 0.1 to 0.2 s at
 
 With 1,600 virtual controllers and 1,000 rounds, at `024de4b9` on a busy machine: `check` 5.3 (6.0), `run` 5.8 (7.0), `verify` 1.7 (2.1), `report` 3.1 (4.2), `export` 5.7 (6.2), `compare` 10.1 (10.4), `screen` 16.5 (17.5), `explain` 1.3 (1.5) and `gather` **5.6** (4.4).
 The API's calls, stepping and the searches have no figures: I had given that section too little time.
+
+## The launcher, once links rested
+
+A later profile had the launcher at 6.3 of a calm round's 82 µs, twice its share above. About half of that matched the receipts of datagrams within the host: a round in which a link rests looks like a loss at first, and each was searched nine rounds back.
+Those are now sorted out first. The gain was not timed apart, as [the measure of losses](loss-within-a-host.md) was rewritten right after.
