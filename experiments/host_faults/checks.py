@@ -11,6 +11,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pyarrow.parquet as pq
+import tomli_w
 from fleet import S3_SECRET, until
 from plans import CUT_OUT_ROUNDS, LATE_FLAWS
 
@@ -174,7 +175,11 @@ class Record:
 
     def check_truth(self):
         """The same events without a fault, on the virtual engine, say what is sound."""
-        shutil.copy(self.folder / "scenario.toml", self.root / "calm.toml")
+        scenario = tomllib.loads((self.folder / "scenario.toml").read_text())
+        for row in self.rows("events"):
+            if row["do"] == "load" and row["event"] >= len(self.plan.events):
+                scenario["event"][row["event"]]["at"] = row["round"]  # an order may come late
+        (self.root / "calm.toml").write_text(tomli_w.dumps(scenario))
         words = ["--engine", "virtual", "--no-report", "--rounds", max(self.ends.values())]
         words += ["--set", "disk_budget_gb=unset", "--workers", 1]
         calm = self.fleet.do(self.desk, "run", self.root / "calm.toml", "--out", "calm", *words)
@@ -276,7 +281,7 @@ class Record:
                 index
                 for index, one in enumerate(self.events)
                 if wanted.items() <= one.items() and index >= len(self.plan.events)
-                if "for" not in event or one.get("until", 0) - one["at"] == event["for"]
+                if "for" not in event or self.has_length(one, event["for"])
             ]
             has_run = ran.issuperset(kept) or self.plan.ending == "gather"
             if command.status == 0 and not (command.answer["event"] in kept and has_run):
@@ -285,6 +290,11 @@ class Record:
                 yield f"{event} was kept twice"
             if command.status != 0 and kept and "may" not in command.answer.get("error", "may"):
                 yield f"refused with {command.answer}, but kept as {kept}"
+
+    def has_length(self, event, rounds):
+        """One that outlasts the run is kept without an end."""
+        end = self.plan.rounds
+        return min(event.get("until", end), end) == min(event["at"] + rounds, end)
 
     def check_rounds(self):
         for table in ("rounds", "plant"):
