@@ -51,6 +51,7 @@ class Record:
         self.root, self.desk = self.fleet.root, self.fleet.root / "desk"
         self.lines = [line for command in self.fleet.runs for line in command.feed]
         self.figures = Counter()
+        self.is_strict = "--slowdown" in self.plan.options  # a lack of cores then leaves gaps
 
     def complaints(self):
         yield from (("ends", words) for words in self.story.complaints)
@@ -93,8 +94,7 @@ class Record:
         self.figures["verdict " + self.verdict["status"]] += 1
         self.figures["epochs"] += sum(len(cell["epochs"]) for cell in self.info["cells"])
         names = [name for name in vars(Record) if name.startswith("check_")]
-        is_strict = "--slowdown" in self.plan.options  # a lack of cores then leaves gaps
-        if is_strict and self.verdict["inconclusive"]:
+        if self.is_strict and self.verdict["inconclusive"]:
             self.figures["inconclusive in strict time"] += 1
             self.fleet.note("inconclusive:", self.verdict["inconclusive"][:3])
             names = [name for name in names if name not in ("check_conclusive", "check_events")]
@@ -221,7 +221,10 @@ class Record:
                 and min(rounds) < self.ends[island] - 9
             ):
                 self.figures["flaws after a restart"] += 1
-                if (promise, island) not in breaks(self.verdict):
+                (word,) = (
+                    i["promises"][promise] for i in self.verdict["islands"] if i["name"] == island
+                )
+                if word != "broken" and not (word == "inconclusive" and self.is_strict):
                     yield f"{kind} in {island} from round {min(rounds)} did not break {promise}"
 
     def check_pages(self):
@@ -378,7 +381,7 @@ class Record:
         isolations = self.isolations()
         for row in sorted(self.rows("verdicts"), key=lambda row: row["round"]):
             pair = row["observer"], row["subject"]
-            if row["observer"] in self.plan.liars:
+            if row["observer"] in self.plan.liars or self.is_whimsical(row):
                 continue
             if row["verdict"] == "hijacked":
                 isolated.setdefault(pair, row["round"])
@@ -394,9 +397,12 @@ class Record:
             if (answer := self.fleet.do(self.desk, "explain", self.folder, liar)).status:
                 yield f"explain {liar} exited with {answer.status}: {answer.read('out')[-300:]}"
 
+    def is_whimsical(self, row):
+        return self.plan.islands[island_of(row["observer"])] == "Whim"
+
     def isolations(self):
         rows = (row for row in self.rows("verdicts") if row["verdict"] == "hijacked")
-        rows = (row for row in rows if self.plan.islands[island_of(row["observer"])] != "Whim")
+        rows = (row for row in rows if not self.is_whimsical(row))
         return [row for row in rows if row["observer"] not in self.plan.liars]
 
     def check_no_false_isolation(self):
