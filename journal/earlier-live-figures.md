@@ -185,3 +185,23 @@ This is one run of section `commands` at `1d8676b3`, in turn with `9cd4876`, on 
 `init`, `expand`, `inject` and `stop` take at most 0.6 s. A call of the API costs about as much as its command, or less. `export` writes 54 MB for a folder of 43.
 
 The searches share the controller's later gains. In [three runs in turn](what-the-protocol-costs.md) on a busy machine, `fuzz` took 0.56–**0.65** of the CPU of `9cd4876`, `attack` 0.36–0.60, and `study` 0.59–**0.66** (target 0.6).
+
+## 10,000 controllers at 0.4.1
+
+These are three runs of 0.4.1 at default settings, each of 120 s of grid time, on rented machines of 8 AMD EPYC cores. About 750 liars begin in one round, and no host fails.
+All three held: every liar was isolated, and no honest node. `python -m bench.account` makes the fleet and records each host.
+
+| | measured | target |
+|---|---|---|
+| rounds to isolation: median, p99 | 1, 5 | 1, 6 |
+| wall ms to isolation: p99, most | 108–118, 163–229 | 150, 500 |
+| wall time over grid time: median host, slowest | 1.00, 1.04–1.12 | 1.1, 1.5 |
+| CPU | 124–125, or 2.7 floors | |
+| seconds to start | 7.6–10 | 15 |
+| seconds from the last round to the verdict | 3.3–3.5 | 10 |
+| seconds from the verdict to the exit, with `--no-tables` | 14 | |
+
+The slowest hosts have slower cores than the others, or lose them to the hypervisor. The journal says [where the time goes](where-the-time-goes.md).
+It also has [runs of ten minutes](ten-minutes-of-ten-thousand.md#the-second-series) in which a host lost power, and short ones with `--spread` and in strict time.
+
+With 16 controllers on each, the verdict came 0.40–0.46 s after the last round on 8 machines, and 0.91–0.94 s on 64. That is **2.1** times as long (target 1.5). The [journal](ending-a-large-run.md#shared-cores-or-host-0s-work) says why.
