@@ -21,6 +21,9 @@ So I measured all again, on c8c65770 compiled, with new seeds. [Results](../docs
 The search is what got worse. Of the 50 worst attacks that it kept, 26 are a `spoof` that flips, ramps or follows a sine, 10 an actuator, 3 `drive`, 6 `stealth` and 5 `byzantine`.
 The earlier `spoof` [left its converter alone](consistent-lies.md), so most of this is a stronger attack. I did not run the new attacks against the old controller.
 
+I took the usual fuzzer's rise from 88 to 131 for a regression, as it is three standard errors. But the earlier 2,000 seeds, from 150000000, fail 86 times at a8fc570b, with no false alarm.
+So the two sets of seeds differ, and not the code. Together they give 5.4%.
+
 ## A maximum needs more than one set of seeds
 
 I had meant to publish the new seeds alone. They looked better, and would have turned missed targets into met ones. So I ran the earlier seeds on the same code.
@@ -86,3 +89,8 @@ On Tarnvale, `cooperative` has no defence, and yet raised an alarm for one liar 
 ## Costs
 
 On one core, the soak does 2.7×10⁵ link-rounds a second, a fuzzed run takes 0.5 s, Tarnvale 21 s, `naming` 17 minutes and `search` 13.
+
+## The code went on changing
+
+I checked a8fc570b against these runs. It gave the same digests for 100 seeds of `same_bits.py`, the same rows for 250 fuzzed runs and for a3b90305's 35 files, and the same tables for three of the soak's eight parts.
+Those three parts, and the earlier seeds of `law.py`, `naming` and `unnamed`, first ran on a trial change of the controller that was then dropped. It had no effect at their data sheet, and gave c8c65770's rows for all 70 files of the comparison.
