@@ -57,3 +57,17 @@ Seed 3402, with 12 hosts and a slow store, passed every check in 258 s on two sh
 In seed 530,848, an empty disk had its copies 0.4 s too late. It did not know how long its host's earlier log was until that was fenced, and it paused for a second between two passes.
 It now copies what it has seen of any log, and goes on at once if it has learned of more. Any change moves a seed's draws, so that this seed passes proves nothing.
 With the old code until that host's start and the new one after it, the copies came 1.1 s sooner, and in time. Part of that is a fence that came sooner by chance.
+
+On the new code, 40,000 seeds ran of the 100,000 that were wanted: 24,000 from 600,000 on, 6,000 each from 700,000 and 720,000, and 4,000 from 730,000. None broke an invariant.
+Islands were lost in 11 of the 9,981 rough runs, and in 17 of the 2,434 that lost several disks.
+
+## Many small hosts on one machine
+
+Each had one island of 4 controllers for 300 rounds, and the run was kept on the hosts' disks. This is one run each.
+
+| hosts | cores | outcome |
+|---|---|---|
+| 32 | 4 | The verdict came 40 s after the commands. |
+| 128 | 5, beside other work | All joined, and host 0 saw every round confirmed. But its ledger had no island's end after 9 minutes, and 47 notes said that voters had timed out. I then ended it. |
+
+I did not trace that, nor try the older code beside it. My guess is that 128 hosts which all have an end to enter at once keep five starved voters from answering within 3 s.
