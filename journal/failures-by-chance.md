@@ -42,3 +42,9 @@
 
 Only the last was built. With 1,300 processes on the machine it took 3% of a sample's time. No test had left a process, but for the one that trials keep for the next trial, which the fixture now dismisses.
 At first it killed a module's S3 server, which a test had asked for by name while it ran. Fixtures that tests share now have a mark of their own.
+
+## A late event that lost a round
+
+An injected `trip` of 15 rounds came when it was over, and ran for 14. A host reads the clock to fix such an event's end, and then posts it. If a round passes in between, the plant begins it a round later, and `events` says so truly.
+To make the length exact, each late event would have to begin in a round that is fixed ahead. Gathering and the judge take it to begin when it is read, so that changes what a stored log means, and I left it.
+The test now forces both timings. It keeps its assertion while a controller holds time during the post, and is an expected failure when three rounds pass.

@@ -227,22 +227,58 @@ from gridsieve.engine.live.dispatcher import Dispatcher
 obey = Dispatcher.obey
 Dispatcher.obey = lambda self: os.path.exists({!r}) or obey(self)
 """
+# An order is dated and posted within one round, since time waits for a controller meanwhile.
+IN_ONE_ROUND = """
+import time
+post = Dispatcher._post
+def held(*arguments):
+    os.mkdir("hold")
+    while not os.path.exists("held"):
+        time.sleep(0.001)
+    post(*arguments)
+    os.rmdir("hold")
+Dispatcher._post = held
+"""
+HOLDS = """
+import os, time
+from gridsieve.control.screened import Screened
+class Holds(Screened):
+    def steer(self, own, message):
+        while os.path.exists("hold"):
+            open("held", "w").close()
+            time.sleep(0.001)
+        return super().steer(own, message)
+"""
+ROUNDS_PASS = """
+import time
+from gridsieve.engine.live.group import ProcessGroup
+post = ProcessGroup.post
+def slowly(self, order):
+    dated = self.clock.front()
+    while self.clock.front() < dated + 3:
+        time.sleep(0.001)
+    post(self, order)
+ProcessGroup.post = slowly
+"""
+TRIP = {"do": "trip", "for": 15}
+SHORTER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end is fixed first")
 
 
 @pytest.mark.parametrize(
-    "table",
+    ("table", "timing"),
     [
-        {"do": "trip", "for": 15},
-        {"do": "limit", "max_kw": 0.1, "for": 15},
+        pytest.param(TRIP, IN_ONE_ROUND, id="trip"),
+        pytest.param({"do": "limit", "max_kw": 0.1, "for": 15}, IN_ONE_ROUND, id="limit"),
+        pytest.param(TRIP, ROUNDS_PASS, id="posted slowly", marks=SHORTER),
     ],
-    ids=lambda table: table["do"],
 )
 def test_one_that_comes_when_it_is_over_is_judged_in_the_rounds_in_which_it_ran(
-    start, write, patched, tmp_path, table
+    start, write, patched, tmp_path, table, timing
 ):
     write(scenario(ENDLESS, controllers=6))
+    (tmp_path / "mine.py").write_text(HOLDS)
     deaf = tmp_path / "deaf"
-    run = start("out", env=patched(DEAF.format(str(deaf))))
+    run = start("out", "--policy", "mine.py:Holds", env=patched(DEAF.format(str(deaf)) + timing))
     run.logs(100)
     deaf.touch()
     with ThreadPoolExecutor() as pool:
