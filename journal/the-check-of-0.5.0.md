@@ -41,8 +41,8 @@ The driver's own check of loads had agreed with the plant, since its calm run al
 | An isolation may take 100 rounds to come back after a lost disk. | Right, as promised. The same commit let any order be kept without its end. Now only one that outlasts the run may. |
 | The second checker's findings about currents are left out if the run has a relay. | Too wide, as it could hide the bug of seed 3409 on any island. They are now left out only for an island with a trip. |
 
-I changed three of my own checks after they had failed, and nobody else has reviewed that.
-An order that outlasts the run has no end. `explain` rightly refuses a planted false isolation. In strict time, missing rows may leave a planted flaw inconclusive.
+I changed four of my own checks after they had failed, and nobody else has reviewed that.
+An order that outlasts the run has no end. `explain` rightly refuses a planted false isolation. In strict time, missing rows may leave a planted flaw inconclusive. The calm run takes each load in its real round.
 
 ## Findings
 
@@ -71,7 +71,7 @@ The driver restarted a host as the run ended (5043), and three times expected fo
 ## Counts
 
 Seeds 3409, 4000 to 4014 and 5000 on followed the code as it was mended. Two or three runs at a time shared 5 cores with the other scripts, on a machine whose load average passed 250 on 32 cores.
-Three runs were lost to the driver's set-up, and repeated. The check on the release's last commit came after this page.
+Three runs were lost to the driver's set-up, and repeated.
 
 | commit | hosts' disks | folder | MinIO | one machine | runs | passed every check |
 |---|---|---|---|---|---|---|
@@ -95,6 +95,22 @@ Of those, 125 had 3 to 7 hosts, which is short of the 200 on 3 to 12 that were t
 | Replays that were identical; that ended with a thinned tape; that differ after a helper's lost rounds | 103; 11; 36 |
 | Seconds from notice to exit: median, worst but for seed 5057 | 1.6, 5.2 |
 | Seconds from a kill to the takeover, at a `--wait` of 8: median, worst | 9.1, 14.5 |
+
+## On the release's source
+
+On 0767cd20, 57 of 71 runs passed every check, and no mended wrong verdict came back. Twenty of them repeated seeds that had failed. That makes 241 runs, 200 of them on 3 to 7 hosts.
+
+| seeds | what failed |
+|---|---|
+| 5007 | **A false `broken`, still open.** `verify` and the replay broke `durable`, which the run had held. A flawed policy had committed the setpoint's limit again in lost rounds, and the judge takes any earlier commit for a store that went back. How far back it remembers depends on its chunks. To allow all such values would pass a store that really went back, and the rows lack the round of the write, which would tell the two apart. |
+| 5055, 5153, 5176 | The run, or a break that had been shown, ended inconclusive. |
+| 5021, 5182, 5200 | A host exited with 3, and the run still had its verdict. |
+| 5164 | The feed showed planned crashes that never ran. This is not traced. |
+| 5022 | The second checker saw a joining node's setpoint move by 0.013. That was its first row after a takeover had restarted it, and it took the setpoint that its converter had all along. |
+| 5154, 5185, 5189, 5191, 5194 | Mistakes of the checks, which are not corrected. |
+
+Of the 343 scripts of earlier bugs, 329 passed unchanged on that source, and 14 passed [adapted](the-checks-before-0.5.0.md). Two of those 14 count as set aside, as said below. The adapted copy of `explain-cries…` gave no answer on crowded cores, but its original passed, and is among the 329.
+A fresh clone, a wheel and a git URL each installed and ran Tarnvale live, and all seven promises held.
 
 ## Tests that were changed
 

@@ -52,7 +52,7 @@ Of 343, 19 did not pass unchanged at c8c65770. **Two of those showed real bugs,*
 | gather-hosts-no-tables-locks-itself-out-on-host-0 | `gather --hosts --no-tables` made all tables again, for a run without a verdict. |
 | gather-before-a-rejoin-freezes-a-budgeted-runs-tables-and-verdict | [A rejoin ended the thinning.](bugs/a-rejoin-ended-the-thinning.md) |
 
-`rig-read-size-limit` had failed in its control case on crowded cores, and passed unchanged in a second run. `storm-on-loopback-hosts-is-inconclusive` is set aside here, as it needs 22 cores.
+`rig-read-size-limit` had failed in its control case on crowded cores, and passed unchanged in a second run. `storm-on-loopback-hosts-is-inconclusive` needs 22 cores, and passed on the release's source.
 
 The other 15 pass as adapted below, and another model has compared the copies with the originals. None was run against the release that had its bug.
 

@@ -59,6 +59,13 @@ def test_a_write_that_was_out_may_have_the_value_of_an_older_commit():
     assert not memory._replace(pending=np.array([1.02])).allows(old, written=5)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an undone write")
+def test_so_may_one_in_rounds_that_the_log_has_lost():
+    limit = 1.175
+    memory = Memory(9, 1.02, 1.02, 1.02, 1.02, False, np.array([limit]), np.array([1.02]), 5)
+    assert memory.allows(limit)
+
+
 def test_a_lie_smaller_than_a_step_is_on_record(tmp_path):
     folder = run(tmp_path, event(50, "hijack", "i/0", attack="offset", share=1e-9)).path
     claims = pq.read_table(folder / "claims.parquet").to_pandas()
