@@ -48,3 +48,7 @@ At first it killed a module's S3 server, which a test had asked for by name whil
 An injected `trip` of 15 rounds came when it was over, and ran for 14. A host reads the clock to fix such an event's end, and then posts it. If a round passes in between, the plant begins it a round later, and `events` says so truly.
 To make the length exact, each late event would have to begin in a round that is fixed ahead. Gathering and the judge take it to begin when it is read, so that changes what a stored log means, and I left it.
 The test now forces both timings. It keeps its assertion while a controller holds time during the post, and is an expected failure when three rounds pass.
+
+## A disk that really stalled
+
+Two syncs took 6 and 11 rounds. The run recorded both, and its virtual repeat rightly had two `disk` events more than the test expected. That test and its twin now expect exactly one for each stall on record.

@@ -81,7 +81,10 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
     again = gridsieve.run(
         run.out / "scenario.toml", tmp_path / "again", engine="virtual", report=False
     )
-    assert again.scenario.rounds == stopped["rounds"] and len(again.scenario.events) == 4
+    stalls = {(row["round"], row["until"]) for row in run.rows("faults", kind="slow_sync")}
+    assert again.scenario.rounds == stopped["rounds"]
+    assert [event.do for event in again.scenario.events[4:]] == ["disk"] * len(stalls)
+    assert len(again.scenario.events) == 4 + len(stalls)
     assert isolations(again) == run.isolations() != set()
     assert again.verdict.exit_code == 0
     assert command("stop", run.out)[0] == 2

@@ -67,7 +67,9 @@ def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell,
 
     live = gridsieve.open_run(shell.folder / "r")
     again = gridsieve.run(shell.folder / "r/scenario.toml", engine="virtual", workers=1)
-    assert [event.do for event in again.scenario.events] == ["hijack", "reinstate"]
+    stalls = live.frame("faults").query("kind == 'slow_sync'").drop_duplicates(["round", "until"])
+    repeated = ["hijack", "reinstate", *["disk"] * len(stalls)]  # the machine's own disk may stall
+    assert [event.do for event in again.scenario.events] == repeated
     assert again.verdict.promises == live.verdict.promises
     assert isolations(again) == isolations(live) != set()
 
