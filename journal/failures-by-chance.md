@@ -52,3 +52,4 @@ The test now forces both timings. It keeps its assertion while a controller hold
 ## A disk that really stalled
 
 Two syncs took 6 and 11 rounds. The run recorded both, and its virtual repeat rightly had two `disk` events more than the test expected. That test and its twin now expect exactly one for each stall on record.
+The repeat also left `agreement` unexercised, since its `disk` events ended the quiet. So the promises are compared with those of a copy of the scenario, which has no measured fault.

@@ -1,6 +1,7 @@
 """The live page, on a real run: in a browser, and from clients that must be turned away."""
 
 import json
+import shutil
 import signal
 import socket
 from contextlib import ExitStack, closing, contextmanager
@@ -70,8 +71,12 @@ def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell,
     stalls = live.frame("faults").query("kind == 'slow_sync'").drop_duplicates(["round", "until"])
     repeated = ["hijack", "reinstate", *["disk"] * len(stalls)]  # the machine's own disk may stall
     assert [event.do for event in again.scenario.events] == repeated
-    assert again.verdict.promises == live.verdict.promises
-    assert isolations(again) == isolations(live) != set()
+    # A `disk` event ends the quiet, which a measured stall does not. A copy runs without them.
+    copy = shutil.copy(shell.folder / "r/scenario.toml", shell.folder)
+    plain = gridsieve.run(copy, engine="virtual", workers=1)
+    assert [event.do for event in plain.scenario.events] == ["hijack", "reinstate"]
+    assert plain.verdict.promises == live.verdict.promises
+    assert isolations(again) == isolations(plain) == isolations(live) != set()
 
 
 HOST_0_LISTENS_LAST = """
