@@ -52,4 +52,5 @@ The test now forces both timings. It keeps its assertion while a controller hold
 ## A disk that really stalled
 
 Two syncs took 6 and 11 rounds. The run recorded both, and its virtual repeat rightly had two `disk` events more than the test expected. That test and its twin now expect exactly one for each stall on record.
-The repeat also left `agreement` unexercised, since its `disk` events ended the quiet. So the promises are compared with those of a copy of the scenario, which has no measured fault.
+The repeat also left `agreement` unexercised, since its `disk` events ended the quiet. A measured stall does that only if it lasts over 10 rounds. So after a stall, the two may differ in whether they put `agreement` to the test, and in nothing else.
+I first compared with a copy of the scenario without the faults. A second model showed that this left the repeat's verdict unchecked, and could still fail by chance.

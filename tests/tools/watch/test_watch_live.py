@@ -1,7 +1,6 @@
 """The live page, on a real run: in a browser, and from clients that must be turned away."""
 
 import json
-import shutil
 import signal
 import socket
 from contextlib import ExitStack, closing, contextmanager
@@ -19,6 +18,7 @@ import gridsieve
 pytestmark = pytest.mark.serial
 
 FLEET = '[[island]]\nname = "i"\ncount = 2\ncontrollers = 5\ndegree = [3, 4]\n'
+SOUND = {"held", "not_exercised"}
 HIJACK = '{ do = "hijack", nodes = ["i-1/2"], attack = "%s", share = 0.2 }'
 
 
@@ -71,12 +71,12 @@ def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell,
     stalls = live.frame("faults").query("kind == 'slow_sync'").drop_duplicates(["round", "until"])
     repeated = ["hijack", "reinstate", *["disk"] * len(stalls)]  # the machine's own disk may stall
     assert [event.do for event in again.scenario.events] == repeated
-    # A `disk` event ends the quiet, which a measured stall does not. A copy runs without them.
-    copy = shutil.copy(shell.folder / "r/scenario.toml", shell.folder)
-    plain = gridsieve.run(copy, engine="virtual", workers=1)
-    assert [event.do for event in plain.scenario.events] == ["hijack", "reinstate"]
-    assert plain.verdict.promises == live.verdict.promises
-    assert isolations(again) == isolations(plain) == isolations(live) != set()
+    promises = dict(again.verdict.promises)
+    if len(stalls):  # a `disk` event ends the quiet, which a stall of up to 10 rounds does not
+        assert {promises["agreement"], live.verdict.promises["agreement"]} <= SOUND
+        promises["agreement"] = live.verdict.promises["agreement"]
+    assert promises == live.verdict.promises and again.verdict.exit_code == 0
+    assert isolations(again) == isolations(live) != set()
 
 
 HOST_0_LISTENS_LAST = """
