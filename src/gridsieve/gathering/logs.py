@@ -10,7 +10,7 @@ from gridsieve.gathering.checkpoints import Checkpoint
 from gridsieve.gathering.folded import Folded
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.records import log
-from gridsieve.records.info import FORMAT
+from gridsieve.records.info import LEDGER_FORMAT
 from gridsieve.records.segment import (
     KeySpan,
     Segment,
@@ -32,7 +32,7 @@ class Logs:
         self.unseen: list[log.LogEntry] = []  # before the last update
         self.reached: dict[StreamId, int] = {}  # rounds
         self._outlines = [Outlines()]  # to be united
-        self.is_old = False  # whether any segment is of an older format
+        self.is_old = False  # whether any segment is from before the ledger
         self._folded = Folded()
         self._spans: list[KeySpan] = []
         self._folder, self._only = folder, only
@@ -68,7 +68,7 @@ class Logs:
             intact = log.entries(path, self._read[path])
             if entries := [entry for entry in intact if entry.head.key not in known]:
                 self.unseen += entries
-                self.is_old |= any(entry.head.format < FORMAT for entry in entries)
+                self.is_old |= any(entry.head.format < LEDGER_FORMAT for entry in entries)
                 self._read[path] = entries[-1].offset + entries[-1].size
                 spans = to_spans(entry.head.key for entry in entries)
                 self._held[path] = joined([*self._held[path], *spans])

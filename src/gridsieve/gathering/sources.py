@@ -19,7 +19,7 @@ from gridsieve.legacy.hostlogs.run import OldRun
 from gridsieve.records import log
 from gridsieve.records.faults import LOSSY_DISKS
 from gridsieve.records.history import History
-from gridsieve.records.info import FORMAT, PublicKeys, RunInfo, saved_info
+from gridsieve.records.info import LEDGER_FORMAT, PublicKeys, RunInfo, saved_info
 from gridsieve.records.mark import Mark, difference
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
@@ -39,7 +39,7 @@ class Sources:
         gathered = list(filter(None, map(saved_info, (places[0], *draft.waiting(places[0])))))
         told = self.outlines.start or next(iter(gathered), None)
         self.engine = told.engine if told else "live"
-        is_old = entries.format < FORMAT and self.engine == "live"
+        is_old = entries.format < LEDGER_FORMAT and self.engine == "live"
         self.old = OldRun(entries, places, gathered) if is_old else None
 
     def history(self, planned: Scenario, announced: RunInfo | None = None) -> History:

@@ -19,7 +19,8 @@ from gridsieve.records.observations import (
 )
 from gridsieve.system import folders
 
-FORMAT = 5
+FORMAT = 6
+LEDGER_FORMAT = 5  # the first whose live runs have a ledger
 LAST_MOMENTS_S = 2.0  # a failure takes so much of a helper's records at most
 # Time that waits is real time if it is so close to the wall clock in 99% of its rounds,
 CLOSE_ROUNDS = 2
