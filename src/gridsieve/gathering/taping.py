@@ -4,10 +4,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from gridsieve.gathering.course import Course
-from gridsieve.records import log, store
-from gridsieve.records.history import Life, Track
-from gridsieve.records.saved import image_of
-from gridsieve.records.segment import SegmentKey, from_spans
+from gridsieve.records import log
+from gridsieve.records.history import Life
+from gridsieve.records.segment import from_spans
 from gridsieve.runfolder import sizes, tapes
 from gridsieve.scenario import event_numbers, split
 from gridsieve.system.rounds import NEVER
@@ -30,18 +29,9 @@ def write(out: Path, course: Course, numbers: Sequence[int], entries: log.Index)
     for number, writer in writers.items():
         events = dict(zip(indexes[number], parts[number].events, strict=True))
         plan = planned.rounds, planned.open_ended, events
-        starts = [_start(life, track, number, entries) for life in track.lives]
+        starts = [_start(life) for life in track.lives]
         writer.close(tapes.Head(*plan, starts, until, course.history.key_seed))
 
 
-def _start(life: Life, track: Track, number: int, entries: log.Index) -> tapes.Start:
-    start = tapes.Start(
-        life.first_round, life.rounds, life.end is not None, life.successor or NEVER
-    )
-    before = (one for one in track.lives if one.successor == life.first_round)
-    since = min((one.rounds for one in before if one.end is None), default=NEVER)
-    if since < life.first_round and (key := SegmentKey(*life.cell, 0)) in entries:
-        for saved in log.decode(entries[key].frame(), {number}).saved:
-            for place, pages in saved.pages.items() if saved.island == number else ():
-                start.stored[place] = list(store.records(image_of(pages)))
-    return start
+def _start(life: Life) -> tapes.Start:
+    return tapes.Start(life.first_round, life.rounds, life.end is not None, life.successor or NEVER)

@@ -5,12 +5,11 @@ The writes of later rounds are kept apart, since those may turn out to be void.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Mapping
 
 from gridsieve.records import raw, store
 from gridsieve.records.observations import Prolonged, Snapshot, Stored
 from gridsieve.records.segment import PLANT, Pages, Rows, Saved
-from gridsieve.scenario.model import Event, Island
+from gridsieve.scenario.model import Island
 from gridsieve.system.rounds import NEVER
 
 
@@ -22,10 +21,7 @@ class IslandState:
         self.snapshot: bytes | None = None
         self.snapshot_round = NEVER
         self.prolonged: dict[int, Prolonged] = {}  # by event, until each is over
-        self.is_spread = False
-        self.away: dict[str, int] = {}  # as in ``Saved``
-        self._island, self._row_bytes = island, raw.plant_size(island)
-        self._first = 0  # the round in which its epoch has begun
+        self._row_bytes = raw.plant_size(island)
         self._rows: dict[int, bytes] = {}  # the plant's, by round
         self._stores: dict[int, Pages] = defaultdict(dict)
         self._early: dict[int, Pages] = {}
@@ -38,11 +34,7 @@ class IslandState:
         for place, pages in saved.pages.items():
             self._write(place, pages)
         self._early |= saved.early
-        self.is_spread, self.away = saved.is_spread, dict(saved.away)
         self.prolonged = {one.event: one for one in saved.prolonged}
-        self._ahead.clear()
-        for seen in saved.ahead:
-            self.expect(seen)
         if saved.snapshot is not None:
             self.snapshot = saved.snapshot
         self.snapshot_round = saved.snapshot_round
@@ -59,16 +51,9 @@ class IslandState:
         """From a running worker. It takes effect once its round counts."""
         self._ahead[seen.place if isinstance(seen, Stored) else PLANT].append(seen)
 
-    def advance(self, rounds: int, delivered: Mapping[str, int]) -> Saved:
-        """Let the rounds before this one count. Returns what that has changed.
-
-        ``delivered`` has, by node, how far the records of its helper go.
-        """
+    def advance(self, rounds: int) -> Saved:
+        """Let the rounds before this one count. Returns what that has changed."""
         changes = Saved(self.number)
-        self.is_spread = bool(delivered)
-        if rounds > self._first:
-            ends = ((node, delivered.get(node, rounds)) for node in self._island.nodes)
-            self.away = {node: end for node, end in ends if end < rounds}
         for place, ahead in self._ahead.items():
             while ahead and ahead[0].round < rounds:
                 seen = ahead.popleft()
@@ -83,25 +68,10 @@ class IslandState:
         self._forget_rows(rounds)
         return self._with_the_rest(changes)
 
-    def go_on_from(self, first: int, counted: int) -> None:
-        """The rows and writes from that round on are void. The log ends after ``counted``."""
-        if counted < first:
-            self.away.setdefault(self._island.name, counted)
-        self._first = first
+    def go_on_from(self, first: int) -> None:
+        """The rows from that round on are void."""
         self._rows = {round: row for round, row in self._rows.items() if round < first}
         self._forget_rows(first)
-        for place, ahead in self._ahead.items():
-            for seen in ahead:
-                if isinstance(seen, Stored) and seen.round < first:
-                    self._store(place, seen, Saved(self.number))
-        self._ahead.clear()
-
-    def away_since(self, event: Event) -> int:
-        """From this round on, nothing that it was to hit has run a round that counts."""
-        all_since = self.away.get(self._island.name, self._first)
-        named = [] if event.kind.moves_grid else event.named
-        own = max((self.away.get(node, all_since) for node in named), default=all_since)
-        return min(own, all_since)
 
     def whole(self) -> Saved:
         """A checkpoint. Call ``advance`` first."""
@@ -122,16 +92,9 @@ class IslandState:
     def early_images(self) -> dict[int, bytes]:
         return {place: image_of(pages) for place, pages in self._early.items()}
 
-    def replace(self, place: int, image: bytes) -> None:
-        self._stores[place] = pages_of(image)
-        self._ahead.pop(place, None)
-
     def _with_the_rest(self, saved: Saved) -> Saved:
         """What each segment repeats."""
         saved.snapshot_round, saved.prolonged = self.snapshot_round, [*self.prolonged.values()]
-        saved.is_spread, saved.away = self.is_spread, dict(self.away)
-        ahead = (seen for own in self._ahead.values() for seen in own)
-        saved.ahead = [seen for seen in ahead if isinstance(seen, Stored)]
         return saved
 
     def _forget_rows(self, rounds: int) -> None:

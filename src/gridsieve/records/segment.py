@@ -11,7 +11,7 @@ from msgspec import Struct, field
 
 from gridsieve.records.info import Pace, PublicKeys
 from gridsieve.records.mark import Mark
-from gridsieve.records.observations import Observation, Prolonged, Stored
+from gridsieve.records.observations import Observation, Prolonged
 from gridsieve.records.orders import End
 from gridsieve.system.rounds import NEVER
 
@@ -104,9 +104,6 @@ class Saved(Struct, omit_defaults=True):
     early: dict[int, Pages] = {}  # each store after its first commit, for a crash with an old disk
     snapshot: bytes | None = None  # of the user's own plant
     snapshot_round: int = NEVER  # of the newest, unless the plant has stopped giving them
-    ahead: list[Stored] = []  # all writes of later rounds, whose rows may come to count
-    is_spread: bool = False  # so no one disk has all its stores
-    away: dict[str, int] = {}  # by node, or by the island for all: its first round without rows
     prolonged: list[Prolonged] = []  # all events that are still running late
     rows: list[Rows] = []  # the plant's, in a checkpoint. Else the segment's own rows will do.
 

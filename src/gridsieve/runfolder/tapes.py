@@ -21,7 +21,6 @@ import msgspec
 from msgspec import Struct
 
 from gridsieve.records import tape
-from gridsieve.records.store import StoredPage
 from gridsieve.runfolder import names
 from gridsieve.scenario.model import Event
 from gridsieve.system import folders
@@ -41,7 +40,6 @@ class Start(Struct):
     logged: int  # its log has every row before this round, and perhaps some later ones
     ended: bool  # else its host failed, and what it ran after that is lost
     cut: int  # the first round of the next epoch
-    stored: dict[int, list[StoredPage]] = {}  # by place: the store that it found after those
 
 
 class Head(Struct):

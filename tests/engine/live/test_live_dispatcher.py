@@ -11,7 +11,6 @@ from gridsieve.errors import InputError
 from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted, Prolonged
 from gridsieve.records.orders import Injected, Stop
-from gridsieve.records.saved import IslandState
 from gridsieve.scenario.model import Event
 
 MODEL = scenarios.loads(scenario(9000, islands=2, controllers=8))
@@ -127,7 +126,6 @@ def test_an_order_that_others_may_have_passed_is_dated_anew_for_all_epochs(
     heir.fence(host)
     heir.take(1)
     cell.state.prolonged[0] = late
-    cell.state.go_on_from(first, first)
     again = heir.run(1, first - 1, first, states=[cell.state])
     assert len(again.posted) == 1 and again.events == {0: replace(event, at=dated)}
     known = [*cell.state.prolonged.values(), *again.logged]
@@ -273,49 +271,8 @@ def test_a_failure_ends_each_cell_at_once_and_is_entered_after_a_stop(fleet):
     assert other.clock.end == 5001 and second.desk.stopped.failure == "its policy raised"
 
 
-@pytest.mark.parametrize(("first", "until"), [(1190, 1210), (1208, 1238)])
-def test_an_event_that_would_end_before_the_controllers_have_joined_runs_late(fleet, first, until):
-    (host,) = fleet(1)
-    enter(host, [1], Injected(Event(at=1180, until=1210, do="trip", nodes=["isle-1/1"])))
-    host.log(1, 1170, orders=1)
-    heir = host.fleet.join(0)
-    heir.fence(host)
-    heir.take(1)
-    state = IslandState(1, host.fleet.model.islands[1])
-    state.go_on_from(first, 1170)
-    assert heir.run(1, first, first, states=[state]).events[0].until == until
-
-
-@pytest.mark.parametrize(
-    ("rounds", "counted", "first", "until"),
-    [
-        ((1180, 1183), 1170, 1183, 1196),  # in the gap
-        ((1180, 1183), 1179, 1179, 1192),  # while they join
-        ((1180, 1183), 1170, 1170, 1183),
-        ((1180, 1240), 1170, 1200, 1260),  # too little is left to notice it
-        ((1180, 1240), 1190, 1200, 1250),
-        ((1180, 1240), 1190, 1190, 1240),
-        ((1180, 1300), 1170, 1200, 1300),
-    ],
-)
-def test_a_liar_gets_the_rounds_that_a_takeover_has_taken(fleet, rounds, counted, first, until):
-    (host,) = fleet(1)
-    lie = Event(at=rounds[0], until=rounds[1], do="hijack", nodes=["isle-1/1"], attack="garbage")
-    enter(host, [1], Injected(lie))
-    host.log(1, counted, orders=1)
-    heir = host.fleet.join(0)
-    heir.fence(host)
-    heir.take(1)
-    state = IslandState(1, host.fleet.model.islands[1])
-    state.go_on_from(first, counted)
-    assert heir.run(1, first, first, states=[state]).events[0].until == until
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reinstatement has passed it")
-def test_also_if_its_reinstatement_was_due_in_those_rounds(fleet):
-    node = {"nodes": ["isle-1/1"]}
-    lie = Event(at=1180, until=1183, do="hijack", attack="garbage", **node)
-    (host,) = fleet(1, replace(MODEL, events=[lie, Event(at=1195, do="reinstate", **node)]))
-    state = IslandState(1, host.fleet.model.islands[1])
-    state.go_on_from(1200, 1170)
-    assert 0 in host.run(1, 1200, 1200, states=[state]).events
+@pytest.mark.parametrize(("first", "until"), [(1179, 1192), (1170, 1183), (1181, 1183)])
+def test_a_lie_that_begins_while_the_controllers_join_lasts_as_long_after_that(fleet, first, until):
+    lie = Event(at=1180, until=1183, do="hijack", nodes=["isle-1/1"], attack="garbage")
+    (host,) = fleet(1, replace(MODEL, events=[lie]))
+    assert host.run(1, first, first).events.get(0, lie).until == until

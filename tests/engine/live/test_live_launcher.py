@@ -17,8 +17,8 @@ MODEL = scenarios.loads(scenario(1000, islands=3))
 BREAK = Broken(70, "isle-1/2", "isle-1", "safe", "it was unsafe")
 
 
-def duty(rounds, own_disk=False):
-    return Duty(1, Span("old", 9, Progress(0, 0, 0, 0, 0, rounds, 0)), own_disk, [], [], False)
+def duty(rounds):
+    return Duty(1, Span("old", 9, Progress(0, 0, 0, 0, 0, rounds, 0)), False, [], [], False)
 
 
 def with_cells(*cells):
@@ -28,8 +28,8 @@ def with_cells(*cells):
 
 
 def test_an_island_that_is_behind_is_not_moved_on_to_anothers_round():
-    duties = {0: duty(100), 1: duty(400), 2: duty(100), 3: duty(100, own_disk=True)}
-    assert [list(cell) for cell in launcher._together(duties)] == [[0, 2], [1], [3]]
+    duties = {0: duty(100), 1: duty(400), 2: duty(100)}
+    assert [list(cell) for cell in launcher._together(duties)] == [[0, 2], [1]]
 
 
 def test_a_break_is_reported_once_and_by_the_cell_of_its_island():

@@ -91,8 +91,8 @@ class Epoch:
         self.read = len(numbers)
         return [self.segments[number] for number in numbers]
 
-    def taken_over(self, folder, segment=-1, own_disk=False):
-        duty = Duty(self.duty.epoch + 1, self.spans[segment], own_disk, [], [], False)
+    def taken_over(self, folder, segment=-1):
+        duty = Duty(self.duty.epoch + 1, self.spans[segment], False, [], [], False)
         return Epoch(folder, duty, self)
 
 
@@ -102,7 +102,7 @@ def test_after_any_segment_the_stores_and_the_plant_are_as_of_its_last_round(tmp
     for segment, span in enumerate(old.spans[1:], 1):
         new = old.taken_over(tmp_path / "new", segment)
         first = new.restored.first
-        assert first == span.rounds.stop and not new.state.away
+        assert first == span.rounds.stop
         assert new.images[first] == old.images[first] and not new.writer.found.damaged
         assert new.restored.left_off[0].rows == [Rows(0, PLANT, first - 1, plant_row(first - 1))]
         new.drive.close()
@@ -124,43 +124,17 @@ def test_what_a_takeover_reads_does_not_grow_with_the_run(tmp_path):
     assert old.read < 3 * CHECKPOINT_RATIO
 
 
-@pytest.mark.parametrize("own_disk", [False, True])
-def test_a_store_that_is_ahead_of_the_log_stays_only_if_its_disk_counts(tmp_path, own_disk):
-    old = Epoch(tmp_path).run(4, writes=1.0)
-    new = old.taken_over(tmp_path, segment=2, own_disk=own_disk)
-    first = old.round if own_disk else 50 - AHEAD
-    assert new.restored.first == first
-    away = {ISLAND.name: 50 - AHEAD} if own_disk else {}
-    assert new.state.away == new.taken_over(tmp_path / "at once").state.away == away
-    assert new.images[first] == old.images[first]
-    assert new.taken_over(tmp_path / "other").images[first] == old.images[first]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store may be rolled back")
-def test_a_resume_skips_no_more_rounds_than_a_verdict_can_do_without(tmp_path):
-    """In strict time, rounds go on while the log's disk stalls."""
+def test_a_resume_on_its_own_disk_skips_no_round_though_its_store_is_ahead(tmp_path):
     old = Epoch(tmp_path).run(6, writes=1.0)
-    skipped = old.taken_over(tmp_path, segment=1, own_disk=True).restored.first - (25 - AHEAD)
-    assert skipped * MODEL.round_ms <= 2000
-
-
-def test_a_store_from_the_log_keeps_up_with_the_rows_that_a_newer_store_makes_count(tmp_path):
-    old = Epoch(tmp_path / "lost").run(2, writes=1.0)
-    (own := Drive.real(tmp_path, ISLAND.nodes[0], tmp_path / "0", "run").mount()).write(46, 1.0, [])
-    own.sync()
-    assert old.taken_over(tmp_path, own_disk=True).images == {47: old.images[47]}
-
-
-def test_no_disk_counts_for_an_island_that_was_spread(tmp_path):
-    """Its helpers' stores would be behind, and lack isolations that the owner's have from them."""
-    old = Epoch(tmp_path, hosts=2).run(4, writes=1.0)
-    assert old.taken_over(tmp_path, segment=2, own_disk=True).images == {43: old.images[43]}
+    new, first = old.taken_over(tmp_path, segment=2), 50 - AHEAD
+    assert new.images == {first: old.images[first]}
+    assert new.taken_over(tmp_path / "other").images == new.images
 
 
 def test_a_store_that_its_own_disk_has_lost_comes_from_the_log(tmp_path):
     old = Epoch(tmp_path).run(4)
     (tmp_path / "state" / NODE / store.FILE_NAME).unlink()
-    assert old.taken_over(tmp_path, own_disk=True).images == {93: old.images[93]}
+    assert old.taken_over(tmp_path).images == {93: old.images[93]}
 
 
 def test_the_stores_of_an_epoch_that_logged_nothing_are_void(tmp_path):

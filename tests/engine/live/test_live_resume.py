@@ -211,23 +211,17 @@ Log.append = append
 """
 
 
-def lose_the_rounds_of_a_lie(folder):
+def test_a_lie_in_unconfirmed_rounds_is_told_and_caught_again(tmp_path):
     """The log stops before a hijack, and the run is killed once a store has the isolation."""
-    (folder / "scenario.toml").write_text(scenario(400, hijack(130, "isle-0/1") | {"until": 135}))
-    (folder / "sitecustomize.py").write_text(LOG_STOPS)
-    path = os.pathsep.join([str(folder), os.environ.get("PYTHONPATH", "")])
-    run = Command(folder, "out", "--resume", env={"PYTHONPATH": path})
+    (tmp_path / "scenario.toml").write_text(scenario(400, hijack(130, "isle-0/1") | {"until": 135}))
+    (tmp_path / "sitecustomize.py").write_text(LOG_STOPS)
+    path = os.pathsep.join([str(tmp_path), os.environ.get("PYTHONPATH", "")])
+    run = Command(tmp_path, "out", "--resume", env={"PYTHONPATH": path})
     run.says("started")
-    wait_for(lambda: logged(folder) > 0)
-    path = folder / "out/state/isle-0/0" / store.FILE_NAME
+    wait_for(lambda: logged(tmp_path) > 0)
+    path = tmp_path / "out/state/isle-0/0" / store.FILE_NAME
     wait_for(lambda: store.parse(path.read_bytes()).notices)
     run.kill()
-    (run := start(folder)).ends(0, 3)
-    assert "broken" not in run.summary["promises"].values()
-    assert ("isle-0/0", "isle-0/1") in run.isolations() or run.process.returncode == 3
-    return run
-
-
-def test_an_event_in_the_rounds_that_a_kill_took_is_run_and_is_no_false_alarm(tmp_path):
-    run = lose_the_rounds_of_a_lie(tmp_path)
-    assert run.process.returncode == 0, run.reasons
+    (run := start(tmp_path)).ends(0)
+    assert ("isle-0/0", "isle-0/1") in run.isolations()
+    assert run.rounds_of("isle-0/0") == {*range(400)}

@@ -373,7 +373,7 @@ Outbox.put = put
 """
 
 
-def test_a_resume_replays_with_what_was_stored_in_lost_rounds(start, write, tmp_path):
+def test_a_resume_replays_though_its_stores_were_ahead_of_the_log(start, write, tmp_path):
     nodes = [f"isle-0/{place}" for place in range(4)]
     damage = {"at": 200, "until": 210, "do": "crash", "nodes": nodes, "disk": "damaged"}
     write(scenario(240, hijack(50, nodes[2]), damage))
@@ -382,13 +382,10 @@ def test_a_resume_replays_with_what_was_stored_in_lost_rounds(start, write, tmp_
     wait_for(lambda: store.read(killed.out / "state" / nodes[0]).notices)
     killed.kill()
     start("out", "--resume").ends(0, 1, 3)
-    again = replayed(killed.out)
-    ((_, first, until),) = again.lost_rounds
-    assert first < 50 < until < 200 and again.first_difference is None
+    assert replayed(killed.out).identical
 
 
-def test_and_without_what_a_crash_in_those_rounds_took(start, write, tmp_path):
-    """The store then counts its writes anew, so an older one would pass for its last."""
+def test_and_though_a_crash_in_the_void_rounds_wiped_one(start, write, tmp_path):
     wiped = {"at": 70, "until": 125, "do": "crash", "nodes": ["isle-0/1"], "disk": "empty"}
     write(scenario(400, wiped))
     (tmp_path / "sitecustomize.py").write_text(STOPS_LOGGING.replace("40", "100"))
@@ -397,9 +394,7 @@ def test_and_without_what_a_crash_in_those_rounds_took(start, write, tmp_path):
     wait_for(lambda: file.exists() and store.last_write(file.read_bytes())[0] >= 125)
     killed.kill()
     start("out", "--resume").ends(0, 1, 3)
-    again = replayed(killed.out)
-    ((_, first, until),) = again.lost_rounds
-    assert first < 125 < until and again.first_difference is None
+    assert replayed(killed.out).identical
 
 
 # In the last segment that is logged, the launcher stalls between taking the notes and the tapes.
@@ -420,7 +415,7 @@ Recorder.take, Outbox.put = take, put
 """
 
 
-def test_a_lie_whose_round_was_lost_is_no_difference_though_its_twin_arrives(start, write, patched):
+def test_a_lie_whose_round_is_void_is_no_difference_though_its_twin_arrives(start, write, patched):
     """Some garbage is the same in many rounds, so each arrival of it counts for all of them."""
     write(scenario(250, {"at": 5, "do": "hijack", "nodes": ["isle-0/2"], "attack": "garbage"}))
     killed = start("out", "--resume", env=patched(TAPES_RUN_AHEAD))
@@ -429,8 +424,7 @@ def test_a_lie_whose_round_was_lost_is_no_difference_though_its_twin_arrives(sta
     wait_for(lambda: store.last_write(file.read_bytes())[0] > logged + 10)
     killed.kill()
     start("out", "--resume").ends(0, 1, 3)
-    again = replayed(killed.out)
-    assert again.lost_rounds and again.first_difference is None
+    assert replayed(killed.out).identical
 
 
 # A start's next crash kills it just before it renames the draft of its damaged store.

@@ -140,7 +140,7 @@ class Crew:
             while not helper.deliveries.empty():
                 delivery = helper.deliveries.get()
                 recorder.add(*delivery.stored)
-                recorder.add_frames(delivery.frames, helper.nodes, delivery.rounds)
+                recorder.add_frames(delivery.frames)
                 helper.rounds = math.inf if delivery.is_last else delivery.rounds
         return min((one.rounds for one in self._helpers if one.is_in_touch()), default=math.inf)
 

@@ -233,7 +233,7 @@ class Dispatcher:
             part, late = event.by_island().get(self._names[island]), state.prolonged.get(number)
             if part is None:
                 continue
-            owed = _owed(part, late.round if late else part.at, state.away_since(part), first)
+            owed = _owed(part, late.round if late else part.at, first)
             if late is not None and late.until > max(first, owed):
                 part = replace(part, until=late.until)
             else:
@@ -268,13 +268,10 @@ class Dispatcher:
                 clock.put_off_end(self._least_end)
 
 
-def _owed(event: Event, begin: int, away_since: int, first: int) -> int:
+def _owed(event: Event, begin: int, first: int) -> int:
     """Until when it must last in an epoch from ``first`` on. No controller lies while it joins."""
     assert event.until is not None
-    length, had, joined = event.until - event.at, away_since - begin, first + TIMELY_ROUNDS
-    if not event.kind.attacks:
-        return first + length if had <= 0 and event.until <= joined else 0
-    if begin >= joined or (had > 0 and away_since == first):
+    joined = first + TIMELY_ROUNDS
+    if not (event.kind.attacks and first <= begin < joined):
         return 0
-    lacking = min(length, _NOTICED_ROUNDS) - max(had, 0)
-    return joined + lacking if lacking > 0 else 0
+    return joined + min(event.until - event.at, _NOTICED_ROUNDS)

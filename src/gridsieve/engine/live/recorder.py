@@ -45,7 +45,6 @@ class Recorder:
         self._stored: list[Stored] = []  # at a helper
         self._helpers_frames: list[bytes] = []
         self._helped: dict[int, int] = {}
-        self._delivered = {node: first for host in start.hosts[1:] for node in host.nodes}
         self._until_checkpoint = 0  # bytes
 
     def begin(self, start: Start) -> None:
@@ -69,10 +68,9 @@ class Recorder:
                 else:
                     self._next.observations.append(item)
 
-    def add_frames(self, frames: list[bytes], nodes: list[str], rounds: int) -> None:
-        """A helper's, which have so many rounds of its nodes."""
+    def add_frames(self, frames: list[bytes]) -> None:
+        """A helper's."""
         self._helpers_frames += frames
-        self._delivered |= dict.fromkeys(nodes, rounds)
 
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
@@ -128,5 +126,5 @@ class Recorder:
             if rows.node == PLANT:
                 self._states[rows.island].add_rows(rows)
         for state in self._states.values():
-            changes = state.advance(rounds, self._delivered)
+            changes = state.advance(rounds)
             segment.saved.append(state.whole() if is_checkpoint else changes)

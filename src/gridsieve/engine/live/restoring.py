@@ -9,12 +9,10 @@ import numpy as np
 
 from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.engine.node.drive import paths_of
-from gridsieve.errors import InputError
 from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
 from gridsieve.ledger.store import Damaged
 from gridsieve.records import log, raw, rounding, store
-from gridsieve.records.files import RealFile
 from gridsieve.records.observations import DiskFound, Observation, StoreFound
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import IslandState
@@ -44,16 +42,13 @@ class Unrestorable(Exception):
 def restore(
     folder: Path, scenario: Scenario, duties: Mapping[int, Duty], payloads: Payloads
 ) -> Restored:
-    """Leaves their stores in ``folder``. One that is ahead of the log stays, if it counts."""
+    """They go on from their last confirmed round, with the stores of that round in ``folder``."""
     bases = {number: duty.base for number, duty in duties.items() if duty.base}
     states = {number: IslandState(number, scenario.islands[number]) for number in duties}
     _read(states, bases, payloads)
-    first = since = max((base.rounds.stop for base in bases.values()), default=0)
-    for number, duty in duties.items():
-        if duty.own_disk and not states[number].is_spread:
-            first = max([first, *_keep_newer(folder, scenario, states[number])])
+    first = max((base.rounds.stop for base in bases.values()), default=0)
     for state in states.values():
-        state.go_on_from(first, since)
+        state.go_on_from(first)
     put_back(folder, scenario, states.values())
     if not first:
         return Restored(first, states, [], None)
@@ -108,21 +103,6 @@ def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payl
             for rows in segment.rows:
                 if rows.node == PLANT:
                     states[rows.island].add_rows(rows)
-
-
-def _keep_newer(folder: Path, scenario: Scenario, state: IslandState) -> Iterator[int]:
-    """Takes the stores on this disk that are ahead of the log, with the round after each."""
-    logged = state.images()
-    for place, node in enumerate(scenario.islands[state.number].nodes):
-        image = RealFile(folder / "state" / node / store.FILE_NAME, folder).read()
-        try:
-            round, sequence = store.last_write(image)
-        except InputError as error:
-            raise InputError(f"the store of {node}: {error}") from None
-        is_new = (round, store.count(sequence)) == (0, 1)  # that write is made before any round
-        if (round, sequence) > store.last_write(logged.get(place, b"")) and not is_new:
-            state.replace(place, image)
-            yield round + 1
 
 
 def _left_off(scenario: Scenario, state: IslandState, first: int) -> LeftOff:

@@ -26,7 +26,6 @@ from gridsieve.plant.grid import Plant
 from gridsieve.plugins.plants import CustomModel
 from gridsieve.records import opcodes, rounding, store, tape
 from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
-from gridsieve.records.saved import image_of, pages_of
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
 from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
@@ -192,13 +191,6 @@ class NodePlayer(Player):
         self._sample: Sample | None = None
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
-        self._lost_from = NEVER  # the round from which its last host may have run unlogged
-        self._booted = 0  # the round for which it last started
-        self._lossy_restarts = [
-            event.until or NEVER
-            for event in island.events
-            if event.do == "crash" and event.disk != "keep" and station.kit.name in event.nodes
-        ]
 
     def forget(self, round: int) -> None:
         self.sent.pop(round, None)
@@ -315,9 +307,7 @@ class NodePlayer(Player):
             station.end_node()
             self._leave_disk(boot)
         if start.first_round and not boot.after_crash:
-            self._put_back(start)
-        self._lost_from = NEVER if start.ended else start.logged
-        self._booted = max(boot.round, start.first_round)
+            station.drive.file.replace(store.trim(station.drive.file.read()))  # as in the log
         for disk, seed in boot.disks:
             station.drive.crash(disk, seed)
         kit = station.kit._replace(
@@ -357,20 +347,3 @@ class NodePlayer(Player):
             station.drive.file.replace(self._before_write)
         elif found.synced:
             self._writer.sync()
-
-    def _put_back(self, start: Start) -> None:
-        """As a new epoch finds the store, with what the live run did to it in rounds that are lost.
-
-        No code can make that again. It displaces no notice that changed code has written, unless
-        a crash in those rounds may have taken that.
-        """
-        drive, since = self.station.drive, self._lost_from
-        pages = pages_of(drive.file.read())
-        if since < start.first_round and any(
-            self._booted < until <= start.first_round for until in self._lossy_restarts
-        ):
-            pages, since = {}, -1
-        for record in (one for one in start.stored.get(self.place, []) if one.round >= since):
-            if record.page < store.SLOTS or record.page not in pages:
-                pages[record.page] = record._replace(sequence=store.count(record.sequence)).encode()
-        drive.file.replace(image_of(pages))

@@ -5,8 +5,6 @@ import signal
 import pytest
 from live_rigs import hijack, scenario
 
-from gridsieve.system.rounds import TIMELY_ROUNDS
-
 pytestmark = pytest.mark.serial
 
 # No segment is logged from round LAST on, and the machine fails in round END.
@@ -31,25 +29,24 @@ EVENTS = [
 
 
 @pytest.mark.parametrize("is_killed_again", [False, True])
-def test_an_event_that_fell_into_the_gap_runs_late(start, write, patched, is_killed_again):
+def test_the_events_of_void_rounds_run_again_as_planned(start, write, patched, is_killed_again):
     events = (event | {"at": AT, "until": UNTIL} for event in EVENTS)
     write(scenario(400, *events, islands=len(EVENTS)))
     doomed = patched(DOOMED)
-    start("out", "--resume", env=doomed | {"LAST": "125", "END": "150"}).ends(-signal.SIGKILL)
-    if is_killed_again:  # before any round of the late events counts
+    start("out", "--resume", env=doomed | {"LAST": "115", "END": "150"}).ends(-signal.SIGKILL)
+    if is_killed_again:  # before any more rounds count
         start("out", "--resume", env=doomed | {"LAST": "0", "END": "0"}).ends(-signal.SIGKILL)
     run = start("out", "--resume")
     run.ends(0)
 
     first = run.manifest["cells"][0]["epochs"][-1]["first_round"]
-    late = set(range(first + 2, first + UNTIL - AT))
-    assert first > UNTIL and not run.rounds_of("isle-0/1") & set(range(AT, UNTIL))
-    for row in run.rows("events"):
-        joining = TIMELY_ROUNDS if row["do"] == "hijack" else 0
-        assert row["until"] - (first + joining + UNTIL - AT) in range(4)
+    during = set(range(AT + 2, UNTIL))
+    assert 0 < first < 115 and run.rounds_of("isle-0/1") == {*range(400)}
+    hits = (row for row in run.rows("events") if row["do"] != "crash")  # a start takes its time
+    assert {(row["round"], row["until"]) for row in hits} == {(AT, UNTIL)}
     assert {subject for _, subject in run.isolations()} == {"isle-0/0"}
-    assert not late & run.rounds_of("isle-1/1") and 399 in run.rounds_of("isle-1/1")
+    assert not during & run.rounds_of("isle-1/1") and 399 in run.rounds_of("isle-1/1")
     for node, most in ("isle-2/2", 0.0), ("isle-3/0", 0.1):
         shares = {row["round"]: row["share"] for row in run.rows("plant", node=node)}
-        assert max(shares[round] for round in late) <= most < shares[399]
-    assert late <= {row["round"] for row in run.rows("rounds", node="isle-4/3", delivered=0)}
+        assert max(shares[round] for round in during) <= most < shares[399]
+    assert during <= {row["round"] for row in run.rows("rounds", node="isle-4/3", delivered=0)}
