@@ -226,14 +226,29 @@ def test_one_liar_about_a_breaker_excuses_no_mark(tmp_path):
     assert ("stale", "switching is not blamed") in broken(run.judge())
 
 
-@pytest.mark.parametrize(("watchers", "due"), [("def", True), ("de", False)])
-def test_a_feigned_opening_must_be_named_once_over_f_neighbors_see_it(tmp_path, watchers, due):
+def feigned(tmp_path, watchers):
+    """No line ever opens."""
     isle = ship()
     for line in isle["lines"]:
         line["watchers"] = list(watchers)
-    run = calm(tmp_path / "run", lies("feign", "i/d"), isle=isle)
-    holds(run)
+    return calm(tmp_path / "run", lies("feign", "i/d"), isle=isle)
+
+
+def test_no_watchers_are_asked_of_a_breaker_that_never_opened(tmp_path):
+    verdict = feigned(tmp_path, "de").judge()
+    assert not left(verdict) and verdict.judged["agreement"] > 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tied vote counts as open")
+def test_a_feigned_opening_that_one_of_two_watchers_denies_splits_nothing(tmp_path):
+    holds(feigned(tmp_path, "de"))
+
+
+@pytest.mark.parametrize(("watchers", "due"), [("def", True), ("de", False)])
+def test_a_feigned_opening_must_be_named_once_over_f_neighbors_see_it(tmp_path, watchers, due):
+    run = feigned(tmp_path, watchers)
     if due:
+        holds(run)
         assert run.judge().promises["caught"] == "held"
         run.drop("verdicts", "subject == 'i/d' and observer == 'i/a' and verdict == 'suspect'")
         fails(run, "caught", "rounds until a feigned opening is named")

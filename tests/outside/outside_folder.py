@@ -166,6 +166,7 @@ class Island:
         self._find_pieces()
         self.unwatched = unwatched(self)
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
+        self.settled = self.quiet & ~self._recovering()
         shed = [part.during & part._had_to_shed() for part in self.sections()]
         self.grid.find_stir(
             self.quiet & ~lately(np.any(shed, axis=0), SETTLE), self.column["share"]
@@ -198,6 +199,21 @@ class Island:
         self.assumed = self.few & (most | ~healthy).all(axis=1) & healthy.any(axis=1)
         self.whole = self.running[:, own].all(axis=1) & healthy.any(axis=1)
         self.whole &= (self.mates * healthy).max(axis=1) == healthy.sum(axis=1)
+
+    def _recovering(self) -> np.ndarray:
+        """While a sag outlasts its overload, flat out, and for long after it was under 0.7."""
+        over, flat_out = np.zeros((2, *self.voltage.shape), bool)
+        share = self.column["share"]
+        for part in self.sections():
+            there = np.outer(part.during, part.inside)
+            over |= there & (~part.grid.bearable | part.grid.outrun(share))[:, None]
+            flat_out |= there & part.grid.at_limit(share)[1][:, part.own].all(1, keepdims=True)
+        forced = over.copy()
+        for bus in np.flatnonzero(flat_out.any(axis=0)):
+            for a, b in spans(over[:, bus] | flat_out[:, bus]):
+                forced[a:b, bus] = np.logical_or.accumulate(over[a:b, bus])
+        lingers = forced & ~over & (self.voltage < self.grid.limits["voltage"][0])
+        return (lingers | lately(forced & (self.voltage < 0.7), SETTLE - 1)).any(axis=1)
 
     def _had_to_shed(self) -> np.ndarray:
         """When a relay's bus was near its threshold, and the controllers could not help that."""

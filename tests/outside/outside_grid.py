@@ -123,6 +123,8 @@ class Grid:
         self.shed_below, self.shed = stated("shed_below", -np.inf), np.zeros(self.load.shape, bool)
         self.stated_load, self._stated = self.load, self.moving
         self._find_sections()
+        self._stated_ceiling, seconds = self.ceiling.copy(), folder.scenario["round_ms"] / 1000
+        self.ramp = stated("ramp_kw_per_s", np.inf)[:n] * seconds / self.rating.clip(1e-9)
         if (folder.path / "equipment.parquet").exists():
             self._equip(pq.read_table(folder.path / "equipment.parquet").to_pandas())
 
@@ -153,8 +155,10 @@ class Grid:
                 found[buses] = found.get(buses, False) | (self.closed == closed).all(axis=1)
         fed = np.zeros(self.load.shape, bool)
         for buses, rounds in found.items():
-            gives = (self.ceiling[:, buses[: len(self.rating)]] > 0).any(axis=1)
-            fed |= np.outer(rounds & (gives | (self.load[:, buses].sum(axis=1) < 0)), buses)
+            own, load = np.array(buses[: len(self.rating)]), self.load[:, buses].sum(axis=1)
+            sun_is_used = (load > 0) | (self.floor[:, own & ~self.tracks] < 0).any(axis=1)
+            gives = (self.ceiling > 0) & own & (~self.tracks | sun_is_used[:, None])
+            fed |= np.outer(rounds & (gives.any(axis=1) | (load < 0)), buses)
         self.dead = ~fed & fed.any(axis=1, keepdims=True)
         self.sections = [
             (np.array(buses), powered)
@@ -240,6 +244,18 @@ class Grid:
         take, give = np.clip([self.floor, self.ceiling], -1, 1) @ self.rating
         total = load.sum(axis=1)
         return (total <= 0.9 * give + 1e-9) & (total >= 0.9 * take - 1e-9)
+
+    def outrun(self, share: np.ndarray) -> np.ndarray:
+        """Whether the load is more than gensets could give that had kept to their equal shares."""
+        if not (has_ramp := np.isfinite(self.ramp)).any():
+            return np.zeros(self.rounds, bool)
+        rated = copy(self)
+        rated.ceiling = np.where(has_ramp & (share > 0), self._stated_ceiling, self.ceiling)
+        due = rated.shared_equally(self.converts, share, 1.0)[1].clip(0)
+        most = rated.ceiling.copy()
+        for r in range(1, self.rounds):
+            most[r] = np.minimum(most[r], np.minimum(due[r - 1], most[r - 1]) + self.ramp)
+        return self.load.sum(axis=1) > most @ self.rating
 
     def at_limit(self, share: np.ndarray, within: float = STEP) -> tuple[np.ndarray, np.ndarray]:
         within = np.where(self.tracks, np.inf, within + self.trails)

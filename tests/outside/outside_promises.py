@@ -7,6 +7,7 @@ import numpy as np
 from outside_caught import DRIVES, PLAIN_LIES, caught
 from outside_durable import durable
 from outside_folder import (
+    DARK,
     DEGRADED,
     FAULTY,
     HIJACKED,
@@ -173,11 +174,11 @@ def agreement_binds(isle: Island) -> np.ndarray:
         part.during * (part.own & ~(bound(part) & (part.grid.stir <= 0.01)[:, None])).mean(axis=1)
         for part in isle.sections()
     )
-    return (1 - free_to_differ) * (isle.quiet & isle.few)
+    return (1 - free_to_differ) * (isle.settled & isle.few)
 
 
 def binds(part: Island) -> np.ndarray:
-    return part.during & part.quiet & part.assumed & part.grid.bearable
+    return part.during & part.settled & part.assumed & part.grid.bearable
 
 
 def bound(part: Island) -> np.ndarray:
@@ -191,7 +192,7 @@ def agreement(isle: Island) -> Iterator[str]:
     for part in isle.sections():
         yield from agreement_in(part)
     dead = isle.grid.dead[:, : len(isle.nodes)] & (abs(isle.column["voltage"]) < 0.001)
-    dark = ~lately(~dead, 50) & isle.healthy & isle.running & (isle.quiet & isle.few)[:, None]
+    dark = ~lately(~dead, 50) & isle.healthy & isle.running & (isle.settled & isle.few)[:, None]
     yield from first(isle, dark & (isle.status == OK), "ok in a dead section")
 
 
@@ -211,7 +212,8 @@ def agreement_in(isle: Island) -> Iterator[str]:
         for name, among in (("voltage", member), ("share", member & ~outvoted & (led | ~stuck))):
             gap = spread(isle.column[f"est_{name}"], among)
             yield from first(isle, gap > 0.005 + slack, f"est_{name} apart", gap)
-        yield from first(isle, member & isle.ran & (isle.status != OK), "not ok")
+        in_the_dark = (isle.status == DARK) & lately(isle.column["voltage"] < 0.1, 10)
+        yield from first(isle, member & isle.ran & (isle.status != OK) & ~in_the_dark, "not ok")
         member &= isle.assumed_mended[:, None]
         doubted = np.isin(isle.holds, (SUSPECT, FAULTY)) & member[:, :, None] & member[:, None, :]
         if isle.scenario["control"]["policy"] != "screened":
@@ -352,20 +354,31 @@ def outside_limits(isle: Island) -> dict[str, np.ndarray]:
     found = {"share": over, "voltage": past}
     starts = [0, *(fault["until"] or 0 for fault in isle.faults if fault["detail"] == "afresh")]
     started = ~lately(np.isin(np.arange(isle.rounds), starts), SETTLE - 1)
-    return {what: out & started[:, None] for what, out in found.items()}
+    found = {what: out & started[:, None] for what, out in found.items()}
+    return found | {"voltage": found["voltage"] | blackouts(isle)}
 
 
-def unsafe(isle: Island, out: np.ndarray) -> np.ndarray:
+def blackouts(isle: Island) -> np.ndarray:
+    """A bus that was dead may take a moment to light up."""
+    dark = (isle.extremes("voltage")[0] < 0.1) & isle.grid.is_bus
+    for bus in np.flatnonzero(dark.any(axis=0)):
+        for _, back in spans(isle.grid.dead[:, bus]):
+            dark[back:, bus] &= ~np.logical_and.accumulate(dark[back:, bus])
+    return dark & ~isle.grid.dead
+
+
+def unsafe(isle: Island, what: str, out: np.ndarray) -> np.ndarray:
     calm = sum(
         np.outer(part.during & part.whole & part.quiet & (part.grid.stir <= 0.01), part.inside)
         for part in isle.sections()
     )
-    return out & ((calm > 0)[:, : out.shape[1]] | (count_lately(out, SETTLE - 1) > 20))
+    never = (calm > 0)[:, : out.shape[1]] | (what == "voltage" and blackouts(isle))
+    return out & (never | (count_lately(out, SETTLE - 1) > 20))
 
 
 def safe(isle: Island) -> Iterator[str]:
     for what, out in outside_limits(isle).items():
-        yield from first(isle, unsafe(isle, out), f"unsafe {what}")
+        yield from first(isle, unsafe(isle, what, out), f"unsafe {what}")
 
 
 def without_cause(isle: Island) -> Iterator[str]:
@@ -380,7 +393,7 @@ def without_cause(isle: Island) -> Iterator[str]:
         for part in isle.sections() if out.any() else ():
             there = np.outer(part.during, part.inside)[:, : out.shape[1]]
             caused |= there & (causes(part, what, out.shape[1]) | lately(step, 3)[:, None])
-        yield from first(isle, unsafe(isle, out & ~caused), f"unsafe {what} without a cause")
+        yield from first(isle, unsafe(isle, what, out & ~caused), f"unsafe {what} without a cause")
 
 
 def causes(isle: Island, what: str, width: int) -> np.ndarray:

@@ -33,7 +33,7 @@ def unwatched(isle) -> np.ndarray:
     false &= isle.running
     closed = isle.grid.closed
     opened = np.logical_or.accumulate(~closed)
-    if not (false.any() or opened.any()):
+    if not opened.any():
         return found
     watches = watchers(isle).astype(int)
     states = np.c_[closed, opened, false, isle.piece, isle.group]
@@ -42,7 +42,7 @@ def unwatched(isle) -> np.ndarray:
         for node in np.flatnonzero(isle.size[r] > 1):
             right = watches @ (isle.piece[r] == isle.piece[r, node])
             wrong = watches @ (false[r] & (isle.group[r] == isle.group[r, node]))
-            doubtful = (right <= wrong) & (opened[r] | (wrong > 0))
+            doubtful = (right <= wrong) & opened[r]
             least, most = closed[r] & ~doubtful, closed[r] | doubtful
             differ = mates(isle, node, least) != mates(isle, node, most)
             found[which.ravel() == state, node] = differ.any()

@@ -12,7 +12,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.load_flow import SectionFlow, driven
+from gridsieve.judge.load_flow import SectionFlow
 from gridsieve.judge.terms import Array
 
 Way = Literal[1, -1]  # up, or down
@@ -42,13 +42,17 @@ class _Sources(NamedTuple):
     floor: Array
     ceiling: Array
     rating_kw: Array
+    of_power: Array  # where the ceiling is a power, and not a current
+
+    def ceiling_at(self, voltage: Array) -> Array:
+        return np.where(self.of_power, self.ceiling / voltage.clip(LOWEST_VOLTAGE), self.ceiling)
 
 
 def best_case(chunk: Chunk, flow: SectionFlow, way: Way) -> BestCase:
     settings, grid, rows = chunk.setting.case.settings, chunk.setting.grid, flow.rows
     now, free, buses = chunk.loads.conditions, flow.free, flow.buses
     other_limit, own_limit = ends = settings.limits.voltage[::way]
-    floor, ceiling = now.min_share[rows], now.max_share[rows]
+    floor, ceiling = now.min_share[rows], chunk.in_hand[rows]
     most = settings.limits.share
     if way > 0:
         ceiling = np.where(free, np.clip(most, floor, ceiling), ceiling)
@@ -62,8 +66,12 @@ def best_case(chunk: Chunk, flow: SectionFlow, way: Way) -> BestCase:
         floor=floor,
         ceiling=ceiling,
         rating_kw=flow.converters * grid.rating_kw,
+        of_power=(ceiling == chunk.in_hand[rows]) & (ceiling < chunk.loads.rated.max_share[rows]),
     )
     voltage = _voltages(chunk, rows, buses, sources, ends)
+    if way > 0:  # with no current at all, no voltage can be raised
+        generates = np.any([(kw[rows] < 0) & buses for kw in now[:3]], axis=(0, 2))
+        voltage[~(flow.converters & (ceiling > 0)).any(axis=1) & ~generates] = 0
     voltage[~(buses & grid.is_bus)] = np.nan
     drop = np.fmax.reduce(voltage, axis=1) - np.fmin.reduce(voltage, axis=1)
     fails = way * (other_limit - voltage) > grid.line_error * drop[:, None]
@@ -80,20 +88,22 @@ def unsteered(chunk: Chunk, flow: SectionFlow, since: Array) -> tuple[Array, Arr
     ``since`` has, for each of the flow's rounds, the row whose setpoints are kept.
     """
     followed, then = np.nan_to_num(chunk.followed[flow.rows], nan=1.0), chunk.followed[since]
-    was_driven = windows.latest(driven(chunk))[flow.rows] >= since[:, None]
+    was_driven = windows.latest(chunk.driven)[flow.rows] >= since[:, None]
     kept = np.where(was_driven | np.isnan(then), followed, then)
-    (voltage, share), (kept_voltage, kept_share) = (
-        _at_setpoints(chunk, flow, setpoints) for setpoints in (followed, kept)
-    )
+    voltage, share = _at_setpoints(chunk, flow, followed, chunk.loads.conditions.max_share)
+    kept_voltage, kept_share = _at_setpoints(chunk, flow, kept, chunk.in_hand)
     return kept_voltage - voltage, kept_share - share
 
 
-def _at_setpoints(chunk: Chunk, flow: SectionFlow, setpoints: Array) -> tuple[Array, Array]:
+def _at_setpoints(
+    chunk: Chunk, flow: SectionFlow, setpoints: Array, ceilings: Array
+) -> tuple[Array, Array]:
     """The voltages and shares in each of the flow's rounds, if all droop lines had these."""
     grid, now, rows = chunk.setting.grid, chunk.loads.conditions, flow.rows
     droop = np.broadcast_to(grid.droop, setpoints.shape)
-    limits = now.min_share[rows], now.max_share[rows]
-    sources = _Sources(setpoints, droop, *limits, flow.converters * grid.rating_kw)
+    limits = now.min_share[rows], ceilings[rows]
+    of_power = np.zeros(setpoints.shape, bool)
+    sources = _Sources(setpoints, droop, *limits, flow.converters * grid.rating_kw, of_power)
     ends = chunk.setting.case.settings.limits.voltage
     voltage = _voltages(chunk, rows, flow.buses, sources, ends)
     return voltage, ((setpoints - voltage[:, : len(setpoints.T)]) / droop).clip(*limits)
@@ -130,8 +140,9 @@ def _solve(
     voltage, moving = np.full(power.shape, start), np.arange(len(power))
     stride, last = np.full(len(power), _STRIDE * span), np.zeros(power.shape)
     for number in range(_PASSES):
-        setpoint, droop, floor, ceiling, rating_kw = (values[moving] for values in sources)
-        at = voltage[moving]
+        own, at = _Sources(*(values[moving] for values in sources)), voltage[moving]
+        setpoint, droop, floor, _, rating_kw, _ = own
+        ceiling = own.ceiling_at(at[:, :size])
         asked = (setpoint - at[:, :size]) / droop
         on_line = (floor < ceiling) & ((number == 0) | (asked >= floor) & (asked <= ceiling))
         shunt_kw = resistance[moving] + _LEAK * base_kw
@@ -149,7 +160,8 @@ def _solve(
         last[moving] = step * (stride[moving] / length.clip(stride[moving]))[:, None]
         voltage[moving] += last[moving]
         hopeful = np.abs(voltage[moving] - start).max(axis=1) < _HOPELESS * span
-        if not len(moving := moving[hopeful & (length > _AT_REST)]):
+        at_rest = (length <= _AT_REST) & (number > 0)  # the first pass knows no limits
+        if not len(moving := moving[hopeful & ~at_rest]):
             break
     voltage[moving] = np.nan  # what has not settled proves nothing
     return voltage

@@ -8,20 +8,17 @@ from typing import Literal, get_args
 
 import numpy as np
 
-from gridsieve.judge import windows
 from gridsieve.judge.best_case import Way, best_case, unsteered
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import alike
 from gridsieve.judge.load_flow import SectionFlow, flows
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
+from gridsieve.judge.terms import STEP_ROUNDS, Array
 from gridsieve.judge.verdict import Cause
 
 Quantity = Literal["share", "voltage"]
 
 CAUSES: tuple[Cause, ...] = get_args(Cause)
-_STEP = 0.05  # of the smallest rating
-_STEP_ROUNDS = 3
 
 
 def limits_of(setting: Setting, what: Quantity) -> tuple[float, float]:
@@ -125,9 +122,8 @@ def _unseen(chunk: Chunk, flow: SectionFlow, what: Quantity, out: Array, is_shor
 def _stepped(chunk: Chunk, flow: SectionFlow, what: Quantity, lasted: Array) -> Array:
     """The cells that a step has just taken outside, as it would have if no setpoint had moved."""
     found, (low, high) = np.zeros(lasted.shape, bool), limits_of(chunk.setting, what)
-    stepped = steps(chunk)
-    for rounds in range(1, _STEP_ROUNDS + 1):
-        wanted = (lasted == rounds).any(axis=1) & stepped[flow.rows - rounds + 1]
+    for rounds in range(1, STEP_ROUNDS + 1):
+        wanted = (lasted == rounds).any(axis=1) & chunk.stepped[flow.rows - rounds + 1]
         if wanted.any():
             rows = flow.rows[wanted]
             more_voltage, more_share = unsteered(chunk, flow.during(wanted), rows - rounds)
@@ -135,15 +131,3 @@ def _stepped(chunk: Chunk, flow: SectionFlow, what: Quantity, lasted: Array) -> 
             least, most = (ends[rows] + more for ends in chunk.extremes(what))
             found[wanted] |= (lasted[wanted] == rounds) & ((least < low) | (most > high))
     return found
-
-
-def steps(chunk: Chunk) -> Array:
-    jolts = [
-        at
-        for hit in chunk.setting.case.hits
-        if hit.event.do in ("trip", "line", "restore") or hit.event.traits.moves_converter
-        for at in (hit.start, hit.until)
-    ]
-    jolted = windows.lately(np.isin(chunk.rounds, jolts) | chunk.tripping, _STEP_ROUNDS)
-    result: Array = jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP)
-    return result

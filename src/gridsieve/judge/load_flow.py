@@ -11,14 +11,12 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import alike
-from gridsieve.judge.grid import LOWEST_VOLTAGE
-from gridsieve.judge.terms import MEAN_VOLTAGE_LIMIT, NEAR_LIMIT, OK, PHYSICS, TIMELY, Array
-from gridsieve.records.rounding import STEP
+from gridsieve.judge.grid import LOWEST_VOLTAGE, equal_shares
+from gridsieve.judge.terms import MEAN_VOLTAGE_LIMIT, NEAR_LIMIT, OK, PHYSICS, Array
 from gridsieve.system.caching import cached_property
 
 FULL = 0.95  # of the limit on shares
 _FLOW_PASSES = 6
-_BISECTIONS = 20
 _DROOP_PASSES = 60
 _ON_LINE = 1e-4  # of a share
 _ROUNDING = 1e-6
@@ -40,17 +38,10 @@ def free_converters(chunk: Chunk) -> Array:
     return np.asarray(able & (beside | (chunk.status == OK)))
 
 
-def driven(chunk: Chunk) -> Array:
-    """By round and node: where malware moves the converter. One that only tells lies does not."""
-    least, most = (windows.trailing(end, chunk.setpoint, TIMELY) for end in (np.fmin, np.fmax))
-    strays = (chunk.followed < least - STEP) | (chunk.followed > most + STEP)
-    return np.asarray(chunk.setting.timeline.driven[chunk.stretch] | ~chunk.honest & strays)
-
-
 def steered_liars(chunk: Chunk) -> Array:
     """By round and node: the liars whose own controllers still steer their converters."""
     able = chunk.setting.timeline.sensing[chunk.stretch] & chunk.running & chunk.syncs.can_commit
-    return np.asarray(~chunk.honest & able & (chunk.status == OK) & ~driven(chunk))
+    return np.asarray(~chunk.honest & able & (chunk.status == OK) & ~chunk.driven)
 
 
 def flows(chunk: Chunk, rows: Array, free: Array | None = None) -> Iterator["SectionFlow"]:
@@ -71,7 +62,7 @@ class SectionFlow:
         self._conditions = chunk.loads.conditions
         self._share = chunk.share[rows]
         self._floor = self._conditions.min_share[rows]
-        self._ceiling = self._conditions.max_share[rows]
+        self._ceiling = chunk.in_hand[rows]
         self.converters = buses[:, : len(grid.is_converter)] & grid.is_converter
         self._rating_kw = self.converters * grid.rating_kw
         self.free = free & self.converters
@@ -210,31 +201,18 @@ class SectionFlow:
         weights = self.converters / self.converters.sum(axis=1, keepdims=True).clip(1)
         for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
             impedance = self._grid.impedance(closed[part[0]])
+            limits = self._floor[part], self._ceiling[part]
             for _ in range(_FLOW_PASSES):
                 at = voltage[part].clip(LOWEST_VOLTAGE)
                 flow = -(power[part] / at + current[part] + resistance[part] * at)
                 flow[:, :size] += others_kw[part]
                 demand_kw[part] = -flow.sum(axis=1)
-                shares[part] = self._equal_shares(demand_kw[part], sharing_kw[part], part)
+                shares[part] = equal_shares(demand_kw[part], sharing_kw[part], *limits)
                 flow[:, :size] += sharing_kw[part] * shares[part]
                 drops = flow @ impedance
                 mean = (drops[:, :size] * weights[part]).sum(axis=1, keepdims=True)
                 voltage[part] = drops + 1 - mean
         return LoadFlow(voltage, shares, demand_kw)
-
-    def _equal_shares(self, demand_kw: Array, rating: Array, part: Array) -> Array:
-        """One share for all that meets the demand, as far as each converter's limits allow."""
-        floor, ceiling = self._floor[part], self._ceiling[part]
-        level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
-        limited = (((level < floor) | (level > ceiling)) & (rating > 0)).any(axis=1, keepdims=True)
-        if limited.any():
-            low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
-            for _ in range(_BISECTIONS):
-                trial = (low + high) / 2
-                short = ((trial.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
-                low, high = np.where(short, trial, low), np.where(short, high, trial)
-            level = np.where(limited, trial, level)
-        return level.clip(floor, ceiling)
 
 
 def near_a_limit(voltage: Array, limits: tuple[float, float]) -> Array:

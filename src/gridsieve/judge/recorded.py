@@ -25,6 +25,7 @@ from gridsieve.judge.terms import (
     TIMELY,
     Array,
 )
+from gridsieve.records.rounding import STEP
 from gridsieve.system.caching import cached_property
 
 HISTORY = 256
@@ -130,6 +131,13 @@ class Recorded:
         self.carries[name] = np.where(np.isnan(values[-1]), known[-1], values[-1])
         return known
 
+    def with_history(self, name: str, values: Array) -> Array:
+        """The same array, with its history as the chunk before left it. It is carried on."""
+        if name in self._carried:
+            values[: self.new.start] = self._carried[name]
+        self.carries[name] = values[-HISTORY:]
+        return values
+
     def _carry(self, name: Hashable, count: Array, lasts: Array) -> Array:
         if name in self.carries:
             raise AssertionError(f"two counts are called {name}")
@@ -180,6 +188,13 @@ class Recorded:
 
     def _true(self, recorded: Array, noise: Array) -> Array:
         return readings.steadied(recorded, noise) if self.setting.case.settings.rig else recorded
+
+    @cached_property
+    def driven(self) -> Array:
+        """By node: where malware moves the converter. One that only tells lies does not."""
+        least, most = (windows.trailing(end, self.setpoint, TIMELY) for end in (np.fmin, np.fmax))
+        strays = (self.followed < least - STEP) | (self.followed > most + STEP)
+        return np.asarray(self.setting.timeline.driven[self.stretch] | ~self.honest & strays)
 
     @cached_property
     def fresh(self) -> Array:

@@ -33,7 +33,7 @@ def unwatched(
     2 if it is open.
     """
     found = np.zeros((len(stretch), len(grid.is_converter)), bool)
-    rows = np.flatnonzero(switched.any(axis=1) | timeline.miscounts[stretch].any(axis=1))
+    rows = np.flatnonzero(switched.any(axis=1))
     if not len(rows):
         return found
     states, which = np.unique(np.c_[stretch[rows], switched[rows]], axis=0, return_inverse=True)
@@ -50,8 +50,8 @@ def unwatched(
 def _unsure(grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array) -> Array:
     """By node: whether the breakers that are in doubt for its piece could change its section.
 
-    One is in doubt if it has ever opened or has a false watcher in reach, unless the piece has more
-    healthy watchers than those.
+    One is in doubt if it has ever opened, unless the piece has more healthy watchers of it than
+    there are false ones in reach.
     """
     running, piece = timeline.running[stretch], timeline.piece[stretch]
     reach, nodes = timeline.paths[1][stretch], np.arange(len(piece))
@@ -61,7 +61,7 @@ def _unsure(grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array)
     for breaker in grid.breakers:
         lines = list(breaker.lines)
         right, wrong = (voters[:, breaker.watchers].sum(axis=1) for voters in (sure, false))
-        in_doubt[:, lines] = ((right <= wrong) & ((wrong > 0) | switched[lines].any()))[:, None]
+        in_doubt[:, lines] = ((right <= wrong) & switched[lines].any())[:, None]
     closed = switched < _OPEN
     least, most = (
         grid.labels(wiring)[:, nodes] for wiring in (closed & ~in_doubt, closed | in_doubt)

@@ -10,19 +10,25 @@ import numpy as np
 from gridsieve.judge.graph import together
 from gridsieve.judge.terms import Array
 from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.model import Island
 
 
 class Sections:
     """By round and ``Island.points``. The nodes come first, so values by node will do too."""
 
-    def __init__(self, labels: Array, stated: Conditions) -> None:
+    def __init__(self, labels: Array, stated: Conditions, island: Island) -> None:
         """A section's label is the index of its first bus. So it is a converter's, if any."""
         self.labels = labels
         self.split = np.asarray(labels.any(axis=1))
         self._size = stated.max_share.shape[1]
+        tracks = np.pad([bool(bus.mppt) for bus in island.converters], (0, len(island.meters)))
+        load_kw = self.reduce(np.add, stated.load_kw, 0.0)
+        gives, takes = stated.max_share > 0, (stated.min_share < 0) & ~tracks
+        fed = self.reduce(np.logical_or, gives & ~tracks, False) | (load_kw < 0)
+        if tracks.any():  # PV with MPPT gives only what its section can take
+            has_use = self.reduce(np.logical_or, takes, False) | (load_kw > 0)
+            fed |= self.reduce(np.logical_or, gives, False) & has_use
         # A blackout of the whole island is no dead section, but an unsafe grid.
-        fed = self.reduce(np.logical_or, stated.max_share > 0, False)
-        fed |= self.reduce(np.add, stated.load_kw, 0.0) < 0
         self.dead: Array = ~fed & fed.any(axis=1, keepdims=True)
 
     def each(self) -> Iterator[Array]:

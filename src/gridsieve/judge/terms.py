@@ -23,11 +23,13 @@ LINGERING: Final = MENDING + QUIET  # and until it can no longer cause a false a
 START_UP: Final = 20  # what a real process may take to start or wake
 UNSEEN_SYNC: Final = 6  # what a real sync may take, and not be measured
 UNLUCKY: Final = 1e-9  # a run of losses that is less likely than this does not happen
+STEP_ROUNDS: Final = 3  # in which no controller can have answered a step
 HOPS: Final = 8
 CALM: Final = 0.01  # the most stir in a round that counts as judged
 MEAN_VOLTAGE_LIMIT: Final = 0.01  # how far the mean may be from nominal, in a quiet island
 SHARE_LIMIT: Final = 0.01  # and two shares from each other, beyond both ammeters' errors
 NEAR_LIMIT: Final = 0.01  # per unit, of a voltage or a share
+DARK_VOLTAGE: Final = 0.1  # a bus under this is dark
 VOLTAGE_OFF: Final = 0.02  # a forgery or a sensor that is further off must be noticed
 SHARE_OFF: Final = 0.15
 SIGMAS: Final = 4  # where a sensor's noise is cut off
@@ -54,6 +56,7 @@ OK: Final = 0
 DEGRADED: Final = 1
 JOINING: Final = 2
 SENSOR_FAULT: Final = 3
+DARK: Final = 4
 STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")
 
 # A failure with one of these is booked like an excuse, and leaves its promise inconclusive.

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridsieve.judge import causes, windows
+from gridsieve.judge import windows
 from gridsieve.judge.best_case import unsteered
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.energy import drawn
@@ -137,7 +137,7 @@ def _step(chunk: Chunk, at: int, timed: Array) -> Cause | None:
     """
     setting, relay = chunk.setting, chunk.setting.grid.relays[at]
     rounds, onset = relay.rounds(setting.case.settings.round_ms), int(timed[0])
-    steps = causes.steps(chunk) | np.isin(chunk.rounds, setting.faults.start_ups)
+    steps = chunk.stepped | np.isin(chunk.rounds, setting.faults.start_ups)
     is_urgent = _is_their_limit(chunk, relay) and chunk.started[onset]
     if not steps[onset] or rounds > (NOTICE if is_urgent else QUIET):
         return None

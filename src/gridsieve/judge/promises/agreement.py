@@ -16,6 +16,8 @@ from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.steering import Steering
 from gridsieve.judge.terms import (
     CALM,
+    DARK,
+    DARK_VOLTAGE,
     FAULTY,
     MEAN_VOLTAGE_LIMIT,
     NEAR_LIMIT,
@@ -26,6 +28,7 @@ from gridsieve.judge.terms import (
     SLOW_WAY,
     STATUS_NAMES,
     SUSPECT,
+    TIMELY,
     UNTOLD_LOAD,
     VERDICT_NAMES,
     Array,
@@ -33,7 +36,7 @@ from gridsieve.judge.terms import (
 
 ESTIMATE_LIMIT = 0.005
 _PER_UNWITNESSED = 0.1  # of the mean voltage, for the fraction of converters that nobody can check
-_DARK = 0.001  # of a voltage. A dead bus can keep more, if no load drains it.
+_DRAINED = 0.001  # of a voltage. A dead bus can keep more, if no load drains it.
 _NEAR_FULL = 0.03  # of a share
 
 
@@ -95,7 +98,7 @@ class Agreement(Check):
         self._estimates(chunk, "voltage", chunk.est_voltage)
         self._estimates(chunk, "share", chunk.est_share)
         self.stopwatch.see(chunk, self._mean_voltage(chunk) | self._true_shares(chunk))
-        if chunk.quiet[chunk.new].any():
+        if chunk.settled.any():
             self._trust(chunk)
 
     def _estimates(self, chunk: Chunk, what: str, estimates: Array) -> None:
@@ -214,7 +217,7 @@ class Agreement(Check):
         exceptions: Exceptions,
     ) -> None:
         """Judge the quiet rounds."""
-        judged = np.where(chunk.quiet[:, None], values, np.nan)
+        judged = np.where(chunk.settled[:, None], values, np.nan)
         worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
         if worst >= 0:
             self.worst[figure] = finite(worst)
@@ -237,7 +240,7 @@ class Agreement(Check):
         yield UNTOLD_LOAD, chunk.loads.incomplete & pressed
 
     def _trust(self, chunk: Chunk) -> None:
-        graph, quiet = self.graph, chunk.quiet[:, None]
+        graph, quiet = self.graph, chunk.settled[:, None]
 
         def describe_status(row: int, node: int) -> tuple[str, str]:
             status = STATUS_NAMES[chunk.status[row, node]]
@@ -256,9 +259,10 @@ class Agreement(Check):
         dead = chunk.sections.of_nodes(chunk.sections.dead)
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
         unwell = quiet & accompanied & ~dead & chunk.present & (chunk.status != OK)
+        unwell &= (chunk.status != DARK) | ~windows.lately(chunk.voltage < DARK_VOLTAGE, TIMELY)
         self.scorecard.sweep(chunk, "a connected node is ok", unwell, describe_status)
         if dead.any():
-            dark = windows.streak(dead & (np.abs(chunk.voltage) < _DARK)) > PHYSICS
+            dark = windows.streak(dead & (np.abs(chunk.voltage) < _DRAINED)) > PHYSICS
             lit = quiet & dark & chunk.healthy & chunk.active & (chunk.status == OK)
             self.scorecard.sweep(chunk, "a node in a dead section is dark", lit, describe_light)
         mates = self._mates[chunk.stretch] & ~self.timeline.tapped[chunk.stretch]
@@ -273,8 +277,7 @@ class Agreement(Check):
 
 def _flows_where(chunk: Chunk, wrong: Array) -> Iterator[SectionFlow]:
     """Of the quiet rounds that are new."""
-    judged = wrong.any(axis=1) & chunk.quiet & (chunk.rounds >= chunk.start)
-    return flows(chunk, np.flatnonzero(judged))
+    return flows(chunk, np.flatnonzero(wrong.any(axis=1) & chunk.settled))
 
 
 def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:

@@ -133,7 +133,8 @@ def _dead_buses(part: Scenario, round: int) -> Array:
     """By ``Island.bus_order``. That they have no voltage is not the controllers' doing."""
     (island,) = part.islands
     now = conditions(part, island, round, round + 1)
-    dead = Sections(np.array([sections(island, now.line_closed[0].tolist())]), now).dead[0]
+    labels = np.array([sections(island, now.line_closed[0].tolist())])
+    dead = Sections(labels, now, island).dead[0]
     return np.delete(dead, range(len(island.converters), island.size))
 
 

@@ -41,7 +41,8 @@ def names(island: Island) -> list[str]:
 
 def sections(island: Island, now: Conditions, row: int) -> Sections:
     labels = breakers.sections(island, now.line_closed[row].tolist())
-    return Sections(np.array([labels]), Conditions._make(each[row : row + 1] for each in now))
+    then = Conditions._make(each[row : row + 1] for each in now)
+    return Sections(np.array([labels]), then, island)
 
 
 def without_dead(voltages: Array, dead: Array, limit: float) -> Array:

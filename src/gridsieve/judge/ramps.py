@@ -1,0 +1,84 @@
+"""What a genset's ramp would have allowed, had it been kept at its equal share.
+
+The plant's ceiling is one step above wherever the controllers have put the genset, so it cannot
+clear them. A ramp counts only while the scenario has moved faster than it.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.grid import Loads, equal_shares
+from gridsieve.judge.recorded import Recorded
+from gridsieve.judge.sections import Sections
+from gridsieve.judge.terms import STEP_ROUNDS, Array
+from gridsieve.scenario.conditions import Conditions
+
+_GRAIN = 2.0**-30  # sums of its multiples are exact, so no seam between chunks can show
+
+
+class InHand(NamedTuple):
+    ceilings: Array  # by round and node
+    outrun: Array  # by round and point: its section's loads have risen faster than the ramps
+
+
+def in_hand(chunk: Recorded, sections: Sections, loads: Loads, stepped: Array) -> InHand:
+    grid, now, rated = chunk.setting.grid, loads.conditions.max_share, loads.rated.max_share
+    if not (own := np.isfinite(grid.ramp_step)).any():
+        return InHand(now, np.zeros((len(now), 1), bool))
+    steered = _steered(chunk)
+    due = chunk.with_history("due shares", _due_shares(chunk, sections, loads.rated, steered))
+    sound, new = chunk.with_history("sound shares", due.copy()), chunk.new
+    before = sound[new.start - 1] if new.start else np.fmin(chunk.share[0], due[0])
+    falls = _forced_falls(chunk) * stepped[:, None]
+    rises = np.where(falls > 0, -falls, grid.ramp_step)
+    sound[new, own] = _following(due[new, own], before[own], rises[new, own])
+
+    reach = np.minimum(windows.previous(sound, np.inf).clip(0) + grid.ramp_step, rated)
+    behind = sections.of_nodes(sections.reduce(np.logical_or, reach < due, False))
+    ceilings = np.where(behind | ~steered, np.maximum(reach, now), rated)
+    load_kw = sections.reduce(np.add, loads.conditions.load_kw, 0.0)
+    return InHand(ceilings, load_kw > sections.reduce(np.add, reach * grid.rating_kw, 0.0))
+
+
+def _steered(chunk: Recorded) -> Array:
+    """The converters whose controllers may move them. A liar's may, unless malware does."""
+    timeline, graph = chunk.setting.timeline, chunk.setting.graph
+    accompanied = graph.by_observer(np.logical_or, timeline.connects[chunk.stretch], False)
+    return np.asarray(accompanied & chunk.syncs.can_commit & ~_compromised(chunk))
+
+
+def _compromised(chunk: Recorded) -> Array:
+    return np.asarray(chunk.driven | ~chunk.setting.timeline.sensing[chunk.stretch])
+
+
+def _due_shares(chunk: Recorded, sections: Sections, rated: Conditions, steered: Array) -> Array:
+    """If the steered converters shared what the others leave. One that holds keeps its share."""
+    limits = rated.min_share, rated.max_share
+    moves = steered | _compromised(chunk) | (chunk.rounds == 0)[:, None]
+    share = np.where(moves, chunk.share, np.nan)
+    share = np.where(np.isnan(share), chunk.last_known("share that it holds", share), share)
+    found = np.where(steered, 0.0, np.nan_to_num(share).clip(*limits))
+    for inside in sections.each():
+        nodes = sections.of_nodes(inside)
+        rating_kw = nodes * chunk.setting.grid.rating_kw
+        demand_kw = (rated.load_kw * inside).sum(axis=1) - (found * rating_kw).sum(axis=1)
+        equal = equal_shares(demand_kw, steered * rating_kw, *limits)
+        found = np.where(steered & nodes, equal, found)
+    return found
+
+
+def _forced_falls(chunk: Recorded) -> Array:
+    """How far each share has fallen in a round, beyond what the setpoints' moves explain."""
+    moves = np.nan_to_num(chunk.followed - windows.previous(chunk.followed, np.nan))
+    unloading = windows.trailing(np.maximum, moves.max(axis=1, keepdims=True) - moves, STEP_ROUNDS)
+    falls = windows.previous(chunk.share, np.nan) - chunk.share
+    return np.asarray(np.nan_to_num(falls - unloading / chunk.setting.grid.droop))
+
+
+def _following(due: Array, before: Array, rises: Array) -> Array:
+    """Shares that follow ``due`` from ``before`` on, and rise by at most so much in each round."""
+    due, before, rises = (np.round(one / _GRAIN) * _GRAIN for one in (due.clip(0), before, rises))
+    climb = rises.cumsum(axis=0)
+    return np.asarray(climb + np.minimum(before, np.minimum.accumulate(due - climb)))
