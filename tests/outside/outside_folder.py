@@ -330,8 +330,8 @@ class Island:
                 hit = np.outer(named, ~named)
                 hit = hit if spec.get("one_way") else hit | hit.T
                 lasts = np.ones(shape, bool)
-                for order in self.of("restore") if event["until"] is None else ():
-                    freed = np.isin(self.nodes, order["spec"].get("nodes", []))
+                for order in self.of("restore") if "until" not in spec else ():
+                    freed = named & np.isin(self.nodes, order["spec"].get("nodes", []))
                     if order["round"] > event["round"]:
                         lasts[order["round"] :, freed[:, None] | freed] = False
                 loss[when][lasts[when] & hit] = 1

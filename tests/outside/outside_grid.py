@@ -88,9 +88,8 @@ class Grid:
                 one["round"] for one in orders if named in map(set_of, one["spec"].get(key, []))
             ]
             restored = min((at for at in orders if at > event["round"]), default=None)
-            return slice(
-                event["round"], event["until"] or (restored if event["do"] != "load" else None)
-            )
+            endless = event["do"] != "load" and "until" not in event["spec"]
+            return slice(event["round"], restored if endless else event["until"])
 
         for event in (one for one in events if one["do"] != "restore"):
             when, bus = lasts(event, "nodes", {event["node"]}), self.place[event["node"]]

@@ -6,6 +6,7 @@ from test_misread_tables import Site
 import gridsieve
 from gridsieve import scenario
 from gridsieve.errors import InputError
+from gridsieve.judge.island import judge_island
 from gridsieve.scenario.conditions import conditions
 from gridsieve.tools.archive import Archive
 
@@ -74,6 +75,46 @@ def test_one_that_would_end_nothing_is_refused(before, order):
     table = ", ".join(f"{key} = {value}" for key, value in order.items())
     with pytest.raises(InputError, match="without an until"):
         scenario.read_event(f'{{do = "restore", {table}}}', built(before | {"at": 10}), 40)
+
+
+def test_an_until_after_the_end_is_still_the_events_own():
+    timed = {"at": 10, "until": 90, "do": "trip", "nodes": ["i/1"]}
+    limit = {"at": 10, "do": "limit", "nodes": ["i/1"], "max_kw": 5}
+    events = [timed, limit, {"at": 20, "do": "restore", "nodes": ["i/1"]}]
+    short = gridsieve.build(
+        {"rounds": 100, "island": [ISLAND], "event": events}, overrides={"rounds": 50}
+    )
+    for found in (short, scenario.loads(scenario.dumps(short))):
+        assert conditions(found, found.islands[0], 10, 50).tripped[:, 1].all()
+
+
+@pytest.mark.parametrize("at", [35, 45], ids=["in a burst", "between two"])
+@pytest.mark.parametrize("named", [["i/1"], ["i/1", "i/2"]])
+def test_it_ends_the_bursts_of_the_nodes_that_it_names(at, named):
+    bursts = {"at": 10, "do": "trip", "nodes": ["i/1", "i/2"], "period": 20}
+    order = {"at": at, "do": "restore", "nodes": named}
+    own = (
+        bursts | {"nodes": [one]} | {"until": at if one in named else 100} for one in ("i/1", "i/2")
+    )
+    assert (faced(bursts, order).tripped == faced(*own).tripped).all()
+    found = built(bursts, order)
+    assert scenario.loads(scenario.dumps(found)).events == found.events
+
+
+@pytest.mark.parametrize("format, agreement", [(6, "held"), (5, "broken")])
+def test_it_leaves_the_cut_of_a_neighbor(tmp_path, format, agreement):
+    """Up to format 5 it did not, so such a folder is judged as if the link had come back."""
+    events = [
+        {"at": 10, "do": "cut", "nodes": ["i/0"]},
+        {"at": 10, "do": "limit", "nodes": ["i/1"], "max_kw": 45},
+        {"at": 50, "do": "restore", "nodes": ["i/1"]},
+    ]
+    tables = {"rounds": 300, "island": [ISLAND], "event": events}
+    done = gridsieve.run(gridsieve.build(tables), tmp_path, engine="virtual")
+    assert not done.frame("rounds").query("node == 'i/0' and round > 30").heard.any()
+    (case,) = Archive(done.folder).cases([])
+    case.run.format = format
+    assert judge_island(case).verdict.promises["agreement"] == agreement
 
 
 RING = "from,to,ohm,closed\nbat,shop,0.1,1\nbat,mill,0.1,1\nshop,mill,0.2,0"

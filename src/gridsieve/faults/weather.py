@@ -69,7 +69,7 @@ class Direction:
         self._duplicate = float(scenario.network.duplicate)
         self._undrawn: i64 = 0  # the round that the stream has reached
         self._spike_until: i64 = 0
-        self._restored = -1  # the round of the last `restore`
+        self._restored = {sender: -1, receiver: -1}  # the round of each end's last `restore`
 
     def apply_events(self, scenario: Scenario) -> None:
         """Of overlapping link events, the worst loss counts and the delays add up."""
@@ -81,16 +81,22 @@ class Direction:
         self.delay = rounds_of(delay_ms, scenario.round_ms)
         self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
 
-    def end_cuts(self, at: int) -> None:
-        """Those from up to this round that have no end of their own."""
-        self._restored = max(self._restored, at)
+    def end_cuts(self, order: Event) -> None:
+        """Those of the nodes that it names, from up to its round, with no end of their own."""
+        for end in self._restored.keys() & order.nodes:
+            self._restored[end] = max(self._restored[end], order.at)
         for key, event in list(self.events.items()):
-            if event.do == "cut" and event.until is None and event.at <= at:
+            is_endless = event.do == "cut" and event.until is None
+            if is_endless and event.at <= order.at and self._cut_end(event) in order.nodes:
                 del self.events[key]
 
     def has_ended(self, event: Event) -> bool:
         """Whether it is a cut that has come only after the `restore` which was to end it."""
-        return event.do == "cut" and event.until is None and event.at < self._restored
+        is_endless = event.do == "cut" and event.until is None
+        return is_endless and event.at < self._restored[self._cut_end(event)]
+
+    def _cut_end(self, cut: Event) -> str:
+        return self.sender if self.sender in cut.nodes else self.receiver
 
     def draw(self, round: i64) -> i64:
         """The fate of a round's first datagram, under the events that are now in force."""
@@ -264,7 +270,7 @@ class Weather:
             _, key, slot, event = heappop(self._edges)
             direction = self._directions[slot]
             if event.do == "restore":
-                direction.end_cuts(event.at)
+                direction.end_cuts(event)
             elif event.active(round) and not direction.has_ended(event):
                 direction.events[key] = event
             else:

@@ -25,6 +25,7 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.legacy.faults import NO_CORE
+from gridsieve.legacy.folders import restores_far_cuts
 from gridsieve.records.faults import AFRESH, HAD_ORDER, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
@@ -217,7 +218,9 @@ class Faults:
             cut = sends & ~receives if event.one_way else sends != receives
             for order in self._restores if event.until is None else ():
                 if (order.event.at, order.number) > (event.at, hits[0].number):
-                    own = self._mask({order.node})
+                    own = self._mask({order.node}) & (
+                        inside | restores_far_cuts(self._case.run.format)
+                    )
                     ended = cut & (own[graph.subject] | own[graph.observer])
                     self._add("cut", span[0], order.start, ended)
                     cut = cut & ~ended

@@ -70,3 +70,8 @@ def claims_have_setpoints(mark: Mark | None) -> bool:
 def gave_up_records(law: int, records: int, working_pages: int) -> bool:
     """Whether a store may have dropped void records for lack of room, as those up to 0.2.0 did."""
     return law <= 2 and records > working_pages // 2
+
+
+def restores_far_cuts(format: int) -> bool:
+    """Whether a `restore` also ended a neighbor's cut on their link, as it did up to 0.5.0."""
+    return format <= 5

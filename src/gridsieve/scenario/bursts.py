@@ -1,14 +1,18 @@
 """Duty cycles. An event with a ``period`` becomes one event for each burst."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from copy import deepcopy
+from itertools import pairwise
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import limits
+from gridsieve.scenario.kinds import RESTORABLE
 from gridsieve.scenario.model import Event, Round, Span
 from gridsieve.scenario.place import Place
+
+_Ends = dict[frozenset[str], int]  # rounds, by a node or by the two ends of a line
 
 
 class Cycle(Struct, kw_only=True):
@@ -71,15 +75,52 @@ def expand(
         (here / "period").at_most(count, limits.EVENTS, "events and bursts")
         repeated[number] = cycle
     for number, cycle in repeated.items():
-        listed[number], *later = cycle.bursts(events[number], rounds)
+        ends = _restores(events, number)
+        own = cycle.bursts(_ended(events, number), rounds)
+        listed[number], *later = [one for burst in own for one in _pieces(burst, ends)]
         listed += later
     return listed
 
 
+def _parts(event: Event) -> set[frozenset[str]]:
+    return {*(frozenset([node]) for node in event.nodes), *map(frozenset, event.lines)}
+
+
+def _restores(events: list[Event], number: int) -> _Ends:
+    """When a `restore` ends an event's bursts, which have no end of their own."""
+    event, ends = events[number], _Ends()
+    for place, order in enumerate(events if event.do in RESTORABLE and not event.until else ()):
+        if order.do == "restore" and (order.at, place) > (event.at, number):
+            for part in _parts(order) & _parts(event):
+                ends[part] = min(ends.get(part, order.at), order.at)
+    return {part: max(at, event.at + 1) for part, at in ends.items()}
+
+
+def _ended(events: list[Event], number: int) -> Event:
+    """With an `until`, if all that it names is restored."""
+    event, ends = events[number], _restores(events, number)
+    if ends and ends.keys() == _parts(event):
+        return structs.replace(event, until=max(ends.values()))
+    return event
+
+
+def _pieces(burst: Event, ends: _Ends) -> Iterator[Event]:
+    """After each `restore`, a burst goes on for the other nodes and lines."""
+    if not ends or burst.until is None:
+        yield burst
+        return
+    within = {at for at in ends.values() if burst.at < at < burst.until}
+    for at, until in pairwise([burst.at, *sorted(within), burst.until]):
+        over = {part for part, end in ends.items() if end <= at}
+        nodes = [node for node in burst.nodes if frozenset([node]) not in over]
+        lines = [line for line in burst.lines if frozenset(line) not in over]
+        yield structs.replace(burst, at=at, until=until, nodes=nodes, lines=lines)
+
+
 def cut_off(events: list[Event], cycles: Mapping[int, Cycle], rounds: int, written: int) -> int:
     """How many bursts `expand` leaves out of a run that is shorter than it was ``written``."""
-    return sum(
-        len(cycle.starts(events[number], written)[len(cycle.starts(events[number], rounds)) :])
-        for number, cycle in cycles.items()
-        if cycle.length < cycle.period and events[number].at < rounds
-    )
+    count = 0
+    for number, cycle in cycles.items():
+        if cycle.length < cycle.period and (event := _ended(events, number)).at < rounds:
+            count += max(len(cycle.starts(event, written)) - len(cycle.starts(event, rounds)), 0)
+    return count

@@ -210,6 +210,17 @@ def check_restorable(
     order: Event, events: list[Event], by_name: Mapping[str, Island], place: Place
 ) -> None:
     """Refuse a `restore` of what has no relay, and no earlier event has changed for good."""
+    needed = still_needed(order, events, by_name)
+    for node in (node for node in order.nodes if node not in needed.nodes):
+        cause = f"{node!r} has no trip, limit or cut without an until to end, and no trip_above"
+        raise (place / "nodes").error(cause)
+    for a, b in (ends for ends in order.lines if ends not in needed.lines):
+        cause = f"no event without an until has opened {a!r} to {b!r}, and it has no max_a"
+        raise (place / "lines").error(cause)
+
+
+def still_needed(order: Event, events: list[Event], by_name: Mapping[str, Island]) -> Event:
+    """A `restore`, with only those of its nodes and lines that it can have something to do at."""
     endless = [e for e in events if e.do in RESTORABLE and e.until is None]
     earlier = [event for event in endless if event.at <= order.at]
     held = {node for event in earlier for node in event.nodes}
@@ -218,12 +229,9 @@ def check_restorable(
         held |= {f"{name}/{bus.name}" for bus in by_name[name].buses if bus.trip_above}
         guarded = ((line.start, line.end) for line in by_name[name].lines if line.max_a)
         opened |= {frozenset(f"{name}/{end}" for end in ends) for ends in guarded}
-    for node in (node for node in order.nodes if node not in held):
-        cause = f"{node!r} has no trip, limit or cut without an until to end, and no trip_above"
-        raise (place / "nodes").error(cause)
-    for a, b in (ends for ends in order.lines if frozenset(ends) not in opened):
-        cause = f"no event without an until has opened {a!r} to {b!r}, and it has no max_a"
-        raise (place / "lines").error(cause)
+    nodes = [node for node in order.nodes if node in held]
+    lines = [ends for ends in order.lines if frozenset(ends) in opened]
+    return structs.replace(order, nodes=nodes, lines=lines)
 
 
 def opened_at_start(lines: list[tuple[str, str]], events: list[Event]) -> list[Event]:
@@ -235,9 +243,14 @@ def opened_at_start(lines: list[tuple[str, str]], events: list[Event]) -> list[E
 
 
 def fitting(events: list[Event], rounds: int) -> list[Event]:
-    """The events that start before the end. An `until` after the end never comes."""
+    """The events that start before the end.
+
+    An `until` after the end never comes. It stays only where it keeps a `restore` from ending one.
+    """
     return [
-        structs.replace(event, until=None) if (event.until or 0) > rounds else event
+        structs.replace(event, until=None)
+        if (event.until or 0) > rounds and event.do not in RESTORABLE
+        else event
         for event in events
         if event.at < rounds
     ]

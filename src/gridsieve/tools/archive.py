@@ -156,7 +156,8 @@ def end_at_restores(bus: str, hits: list[ArchivedHit], events: Sequence[Event]) 
 
     orders = [hit for hit in hits if hit.do == "restore"]
     for hit in hits if orders else ():
-        if hit.do in RESTORABLE and hit.until is None:
+        has_own_end = 0 <= hit.event < len(events) and events[hit.event].until is not None
+        if hit.do in RESTORABLE and hit.until is None and not has_own_end:
             left = parts(hit)
             for order in (order for order in orders if order.round > hit.round):
                 if not (left := left - parts(order)):
