@@ -43,6 +43,15 @@ def test_a_partition_counts_as_an_event(run, fault):
     assert run.judge() == verdict
 
 
+@pytest.mark.parametrize("fault", ["do = 'partition'", "do = 'network'; loss = 0.3"])
+def test_but_not_in_an_island_that_was_on_one_host(run, fault):
+    nodes = [f"isle/{at}" for at in range(8)]
+    run.info(hosts=[{"name": "a", "nodes": nodes, "islands": ["isle"]}, HOSTS[2]])
+    run.set("rounds", "node == 'isle/5' and round == 1100", est_share=lambda old: old + 0.01)
+    verdict = told(run, f"{fault}; hosts = ['a']; at = 1000; until = 1050")
+    assert ("agreement", "share estimates apart") in broken(verdict)
+
+
 @pytest.mark.parametrize(
     ("times", "quiet", "upset"),
     [

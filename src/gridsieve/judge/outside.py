@@ -157,7 +157,9 @@ def _place_in(
     who = ", ".join([host.name for host in named] or fault.nodes)
     end = "to the end" if until is None else f"until {until}"
     words = f"{fault.do} of {who} from round {max(start, 0)} {end}"
-    return [Placed(f"{words}: too slight to count", []) if too_slight else Placed(words, rows)]
+    if too_slight:
+        return [Placed(f"{words}: too slight to count", [])]
+    return [Placed(words if rows else f"{words}: no island's messages went that way", rows)]
 
 
 def _is_fault(fault: OutsideFault, rounds: int, delay: float | None, scenario: Scenario) -> bool:
@@ -183,10 +185,11 @@ def _struck(
 ) -> Iterator[tuple[str, str, str]]:
     """The kind, node and peer of each row that an engine would have measured."""
     side = {node: host.name for host in named for node in host.nodes} | {n: n for n in fault.nodes}
-    plants = {island for host in named for island in host.islands}
+    plants = {island: host.name for host in named for island in host.islands}
     # Only a restart that is told to the round can be held to the clauses on restarts.
     own = {"pause": "skipped", "power_loss": "restart" if exact else "skipped", "disk": "slow_sync"}
-    yield from ((own.get(fault.do, "noted"), node, "") for node in side)
+    if fault.do not in ("partition", "network"):  # those strike only what crosses the network
+        yield from ((own.get(fault.do, "noted"), node, "") for node in side)
 
     def severed(node: str, peer: str) -> bool:
         if fault.do == "partition":
@@ -200,6 +203,8 @@ def _struck(
             parted = fault.do == "partition" and (node in side) != here
             if parted or (here and fault.do in ("pause", "power_loss")):
                 yield "no_plant", node, ""
+            elif fault.do == "network" and side.get(node) != plants.get(island.name):
+                yield "noted", node, ""
 
 
 def _host(name: str | int, machines: list[HostRecord]) -> int:
