@@ -10,6 +10,8 @@ from gridsieve.plant.circuit import BROWNOUT, CURTAIL, Circuit
 from gridsieve.plant.draws import true_ohms
 from gridsieve.plant.transient import longest_step_s
 from gridsieve.scenario import dynamics, limits
+from gridsieve.scenario.breakers import joined_buses
+from gridsieve.scenario.protection import relays
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
@@ -65,6 +67,14 @@ def _check_sizes(island: Island) -> None:
             raise InputError(f"island {island.name!r}: {key} = {min(values):g} is under {least:g}")
 
 
+def _behind_switches(island: Island, schedule: Schedule) -> set[int]:
+    """The buses that reach a converter only through a line that is open, or has a relay."""
+    guarded = {line for relay in relays(island) for line in relay.lines}
+    firm = [not schedule.openings[at] and at not in guarded for at in range(len(island.lines))]
+    sourceless = [own for own in joined_buses(island, firm) if own[0] >= len(island.converters)]
+    return {bus for own in sourceless for bus in own}
+
+
 def precheck(scenario: Scenario, since: int = 0) -> None:
     """Raise InputError for a load that the whole island, with nothing failed, cannot carry.
 
@@ -89,9 +99,16 @@ def precheck(scenario: Scenario, since: int = 0) -> None:
         circuit.lift_limits()
         schedule.advance(since)
         sheddable = [at for at, bus in enumerate(island.bus_order) if bus.shed_below]
+        rewirings, spared = -1, set[int]()
         for round in chain([since], iter(schedule.next_change, None)):
+            if rewirings != schedule.rewirings:
+                for at in spared:
+                    schedule.shed(at, False)
+                rewirings, spared = schedule.rewirings, _behind_switches(island, schedule)
             for at in sheddable:
                 schedule.shed(at, True)
+            for at in spared:
+                schedule.power_kw[at] = schedule.current_kw[at] = schedule.resistance_kw[at] = 0.0
             cause = _overload(circuit, round)
             if cause is not None:
                 raise InputError(cause)

@@ -12,6 +12,7 @@ from gridsieve.errors import InputError
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import split
 from gridsieve.scenario.conditions import conditions
+from gridsieve.tools.check import rehearsal
 
 ROUNDS = 60
 JUDGED = {"load", "neighbors", "minority", "healthy_majority"}
@@ -246,3 +247,47 @@ def test_a_stage_without_a_steady_state_does_not_spare_the_trial_run():
 def test_an_island_that_is_too_large_to_try_is_named():
     analysis = check.analyse(gridsieve.build({"island": [{"name": "big", "controllers": 70}]}))
     assert "Too large for the controllers to be tried here: big." in check.describe(analysis)
+
+
+@pytest.mark.parametrize("attack", ["constant", "stealth"])
+def test_it_foresees_the_cut_out_of_a_plain_liar(tmp_path, monkeypatch, attack):
+    monkeypatch.setattr(rehearsal, "MOST_CONTROLLERS", 0)  # which has no attack, and is slow
+    lie = {"at": 20, "until": 60, "do": "hijack", "nodes": ["s/0"], "attack": attack}
+    lie |= {"share": 0.0} if attack == "constant" else {}
+    events = [lie, {"at": 80, "do": "reinstate", "nodes": ["s/0"]}]
+    buses = [{"rating_kw": 40, "load_kw": 28}] * 4
+    tables = site(*buses, island={"trip_isolated_after_ms": 100}, event=events, rounds=120)
+    built = gridsieve.build(tables)
+    (foreseen,) = check.analyse(built).islands
+    (judged,) = gridsieve.run(built, tmp_path, engine="virtual").verdict.islands
+    spans = [
+        [end for one in left if one.assumption == "load" for end in (one.start, one.until)]
+        for left in (foreseen.departures, judged.assumptions_left)
+    ]
+    assert spans[0] == pytest.approx(spans[1], abs=5)
+    assert bool(spans[0]) == (attack == "constant")
+
+
+def with_spurs(*spurs, events=(), **line):
+    tables = site(*[{"rating_kw": 40, "load_kw": 10}] * 3, event=[*events])
+    for name, load in zip("ab", spurs, strict=False):
+        tables["island"][0]["buses"].append({"name": name, **load})
+        tables["island"][0]["lines"].append({"from": "0", "to": name, "ohm": 0.005, **line})
+    return gridsieve.build(tables)
+
+
+def test_a_short_circuit_behind_a_relay_is_for_the_run_to_show():
+    precheck(with_spurs({"load_ohm": 0.01}, max_a=200), "site", plug_ins=False)
+    with pytest.raises(InputError, match="cannot carry its load at the start"):
+        precheck(with_spurs({"load_ohm": 0.01}), "site", plug_ins=False)
+
+
+def test_loads_that_are_connected_in_turn_are_not_added_up():
+    def in_turn(until):
+        a = {"at": 30, "do": "line", "lines": [["s/0", "s/a"]]}
+        b = {"at": 0, "until": until, "do": "line", "lines": [["s/0", "s/b"]]}
+        return with_spurs({"load_kw": 90}, {"load_kw": 90}, events=[a, b])
+
+    precheck(in_turn(30), "site", plug_ins=False)
+    with pytest.raises(InputError, match="cannot carry its load from round 20"):
+        precheck(in_turn(20), "site", plug_ins=False)

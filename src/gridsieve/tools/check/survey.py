@@ -20,6 +20,7 @@ from gridsieve.tools.check import (
     stability,
     witnesses,
 )
+from gridsieve.tools.check.cut_outs import with_cut_outs
 from gridsieve.tools.check.departures import MOST_HOPS, departures, foreseen, quiet_rounds, stopped
 from gridsieve.tools.check.result import (
     Analysis,
@@ -99,8 +100,9 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
     at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
     longest = int(span.hops(links).max())
     hops = None if longest == span.NO_PATH else longest
-    stages, turns, trying, most_kw, overcurrents = margins.survey(settings)
-    setting, f = foreseen(settings), settings.control.f
+    faced = with_cut_outs(settings)
+    stages, turns, trying, most_kw, overcurrents = margins.survey(faced)
+    setting, f = foreseen(faced), settings.control.f
     robust = is_robust(island, f)
     found = IslandAnalysis(
         name=island.name,
@@ -124,7 +126,7 @@ def analyse_island(settings: Scenario, rounds: int = 0) -> IslandAnalysis:
         ),
         unchecked=margins.unchecked(island),
         stages=stages,
-        openings=openings.survey(settings),
+        openings=openings.survey(faced),
         overcurrents=overcurrents,
         departures=departures(setting, turns),
         stopped=stopped(setting),
