@@ -81,6 +81,18 @@ def test_without_its_ammeter_it_leaves_the_verdict_open(tmp_path, metered):
     assert "a rig's `load`" in verdict.inconclusive[0]
 
 
+def test_noise_is_no_stir_in_a_split_rig_either(tmp_path):
+    (island,) = tomllib.loads(EXAMPLE.read_text())["island"]
+    spur = {"at": 0, "do": "line", "lines": [["bench/e", "bench/x"]]}
+    island["buses"].append({"name": "x"})
+    island["lines"].append({"from": "e", "to": "x", "ohm": 0.05})
+    run = as_rig(tmp_path, spur, island=[island])
+    run.add_event(**spur)
+    assert run.judge().promises["agreement"] == "held"
+    run.set("plant", "round > 500 and node == 'bench/b'", share=lambda old: old + 0.08)
+    assert ("agreement", "true shares apart") in broken(run.judge())
+
+
 def test_a_rig_that_rings_is_never_held(tmp_path):
     """From round 450 on, a filter at one bus draws what a pulsing load would."""
     pulses = [event(at, "load", "bench/a", scale=1 + at % 2) for at in range(451, 800)]

@@ -12,6 +12,7 @@ import gridsieve
 from gridsieve import scenario
 from gridsieve.errors import InputError
 from gridsieve.scenario import read_resolved
+from gridsieve.scenario.kinds import RESTORABLE
 
 ISLANDS = """
 [[island]]
@@ -215,7 +216,8 @@ def test_fewer_rounds_drop_events_and_change_nothing_else():
     assert short.islands == whole.islands
     assert [event.nodes for event in short.events] == [event.nodes for event in kept]
     assert {event.until for event in kept} > {1150}
-    assert all(event.until is None or event.until <= 1000 for event in short.events)
+    own_ends = [e.until if e.do in RESTORABLE or (e.until or 0) <= 1000 else None for e in kept]
+    assert [event.until for event in short.events] == own_ends
 
 
 def test_overrides_apply_before_generation_and_leave_the_data_alone():

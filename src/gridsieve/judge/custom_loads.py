@@ -63,7 +63,7 @@ class CustomLoads(Loads):
             return self.stir[:, None]
         added = sections.reduce(np.maximum, windows.swing(self._added, QUIET).round(9), 0.0)
         stir: Array = np.maximum(self._known.stir_in(sections), added)
-        return stir.clip(self._limits.swing(QUIET)[:, None])
+        return stir.clip(self._limits.swing_in(sections))
 
     def moved(self, before: int) -> Array:
         added = windows.swing(self._added, before).max(axis=1).round(9)

@@ -16,6 +16,7 @@ from gridsieve.judge import limits, windows
 from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
 from gridsieve.judge.readings import blur, bridged, steadied
 from gridsieve.judge.responses import Response, slopes_kw, unexplained
+from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import PHYSICS, QUIET, SIGMAS, Array
 from gridsieve.scenario import rigs
 from gridsieve.scenario.conditions import Conditions
@@ -41,9 +42,15 @@ class _Sign(NamedTuple):
     responses: tuple[Response, ...] = ()
 
     def swing(self, before: int) -> Array:
+        return np.asarray(self.swings(before).max(axis=1, initial=0))
+
+    def swings(self, before: int) -> Array:
         swing = unexplained(self.low, self.high, self.responses, before, self.unsure)
-        result: Array = swing.max(axis=1, initial=0, where=swing > self.unsure)
-        return result
+        return np.where(swing > self.unsure, swing, 0.0)
+
+    def swing_in(self, sections: Sections) -> Array:
+        """By point, if its figures are each node's floor and then each one's ceiling."""
+        return sections.reduce(np.maximum, np.maximum(*np.hsplit(self.swings(QUIET), 2)), 0.0)
 
 
 def held_to(read: Readings, unsure: Array | float) -> _Sign:
@@ -99,6 +106,15 @@ class RigLoads(Loads):
         self.shown = reduce(np.maximum, (sign.swing(QUIET) for sign in signs))  # a stir, by all
         if not own or ((step_kw == 0) & stated.load_kw.any(axis=0)).any():
             self.untold = self.shown
+
+    def stir_in(self, sections: Sections) -> Array:
+        if not sections.split.any():
+            return self.stir[:, None]
+        limits, *metered = self._recorded
+        stir = limits.swing_in(sections)
+        for loads in metered:  # their sum is no section's
+            stir = stir.clip(sections.reduce(np.maximum, loads.swings(QUIET)[:, :-1], 0.0))
+        return np.where(sections.split[:, None], stir, self.stir[:, None])
 
     def moved(self, before: int) -> Array:
         return reduce(np.maximum, (sign.swing(before) for sign in self._recorded))
