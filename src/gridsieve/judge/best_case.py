@@ -60,13 +60,14 @@ def best_case(chunk: Chunk, flow: SectionFlow, way: Way) -> BestCase:
     else:
         floor = np.where(free, np.clip(-most, floor, ceiling), floor)
         ceiling = np.where(free, np.inf, ceiling)
+    ramped = ceiling < chunk.loads.rated.max_share[rows]
     sources = _Sources(
         setpoint=np.where(free, own_limit, flow.setpoints.round(4)),
         droop=np.where(free, _STIFF, grid.droop),
         floor=floor,
         ceiling=ceiling,
         rating_kw=flow.converters * grid.rating_kw,
-        of_power=(ceiling == chunk.in_hand[rows]) & (ceiling < chunk.loads.rated.max_share[rows]),
+        of_power=(ceiling == chunk.in_hand[rows]) & (ramped | grid.has_mppt & free),
     )
     voltage = _voltages(chunk, rows, buses, sources, ends)
     if way > 0:  # with no current at all, no voltage can be raised

@@ -10,6 +10,7 @@ import numpy as np
 
 from gridsieve.judge.best_case import Way, best_case, unsteered
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.dilemmas import dilemmas
 from gridsieve.judge.graph import alike
 from gridsieve.judge.load_flow import SectionFlow, flows
 from gridsieve.judge.setting import Setting
@@ -51,7 +52,7 @@ def causes(chunk: Chunk, what: Quantity, lasted: Array) -> Array:
         masks: dict[Cause, Array] = {
             "overload": forced & overload,
             "held": forced & (held | some_held & ~flow.weak_lines[:, None]),
-            "weak_lines": forced,
+            "weak_lines": forced | _torn(chunk, flow, out & ~forced),
             "unseen": _unseen(chunk, flow, what, out & ~forced, is_short),
             "step": _stepped(chunk, flow, what, rounds_out * ~forced),
         }
@@ -78,6 +79,15 @@ def _forced(chunk: Chunk, flow: SectionFlow, out: Array, is_short: Array) -> tup
             forced[wanted] |= side[wanted] & best.fails.any(axis=1, keepdims=True)
             spent[wanted] |= side[wanted] & best.spent[:, None]
     return forced, spent
+
+
+def _torn(chunk: Chunk, flow: SectionFlow, out: Array) -> Array:
+    """The cells in whose round the section had to fail one way or the other."""
+    if (wanted := np.asarray(out.any(axis=1))).any():
+        wanted &= flow.weak_lines | flow.overload  # else equal shares are safe
+    if wanted.any():
+        wanted[wanted] = dilemmas(chunk, flow.during(wanted))
+    return np.asarray(out & wanted[:, None])
 
 
 def _give_all(chunk: Chunk, flow: SectionFlow, short: Array) -> Array:
