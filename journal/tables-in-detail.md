@@ -16,6 +16,8 @@
 Other columns are ignored, with a note, unless they may change the grid. These are refused until you give their key, or list them under `ignore`:
 
 - A power, such as `Demand (kW)`, in a table of buses for which you name no power.
+- An energy, such as `Size (kWh)` or PyPSA's `max_hours`, unless you name `capacity_kwh`. A state of charge, unless you name `initial_soc`.
+- A column with the word `open` or `out of service` in a cell, or one of flags that would open something by its heading, such as `connected`.
 - A count of a row's cables or loads, such as `Circuits` or `Qty`. Its key is `parallel` or `scaling`.
 - PyPSA's `sign` and `p_max_pu`, and pandapower's `g_us_per_km` and `min_e_mwh`, if their values would change anything. They have no key.
 

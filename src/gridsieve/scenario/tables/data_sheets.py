@@ -3,6 +3,8 @@
 A column that states another unit of the same quantity is converted.
 """
 
+import re
+
 from gridsieve.scenario.tables.units import Unit
 
 _FRACTION = Unit("%", "fraction"), ("pu", "percent", "pct")
@@ -33,6 +35,12 @@ OF_LINES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     "trip_after_ms": _MILLISECONDS,
 }
 _STEMS = {"uh_per_km": "inductance", "ramp_kw_per_s": "ramp"}
+_NAMES = {
+    "capacity_kwh": (
+        *("battery", "storage"),
+        *(f"{word} capacity" for word in ("battery", "storage", "energy", "usable")),
+    )
+}
 UNITS = {key: unit for key, (unit, _) in (OF_BUSES | OF_LINES).items()}
 SIZES = (
     "capacity_kwh",
@@ -44,6 +52,17 @@ SIZES = (
 def headings(keys: dict[str, tuple[Unit, tuple[str, ...]]]) -> dict[str, tuple[str, ...]]:
     """The other headings that each key goes by."""
     return {
-        key: tuple(f"{_STEMS.get(key, key.removesuffix(unit.name))} {other}" for other in others)
+        key: (
+            *(f"{_STEMS.get(key, key.removesuffix(unit.name))} {other}" for other in others),
+            *(f"{name} {one}" for name in _NAMES.get(key, ()) for one in (unit.name, *others)),
+        )
         for key, (unit, others) in keys.items()
     }
+
+
+def stored_energy(heading: str) -> str | None:
+    """The key that a plain heading without a unit of energy may stand for."""
+    if heading in ("maxhours", "enom"):  # PyPSA's
+        return "capacity_kwh"
+    is_charge = re.fullmatch(r"(initial|start(ing)?)?(soc|stateofcharge)(initial|pu|pct)?", heading)
+    return "initial_soc" if is_charge else None

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
@@ -23,6 +23,12 @@ _SWITCHES = ("l", "b", "t", "t3")  # at a line, between buses, or at a transform
 _MAY_BE_ZERO = {*OwnSensors.__struct_fields__, *equipment.NEEDS}
 _MAY_BE_ZERO |= {"droop_error", "lag_ms", "droop_filter_ms"}
 _END_KEYS = ("from", "to")
+_NEEDS = dict.fromkeys(sheets.KEYS, "rating_kw") | equipment.NEEDS
+_LOOSE = "loose"  # of a row: its settings for equipment that the row itself does not have
+_ENDLESS = (
+    "this storage has no energy, and would give for ever; fill in its max_e_mwh or capacity_kwh, "
+    "take it out of service, or list that heading under ignore if it is to have no end"
+)
 
 _Ends = frozenset[str]
 
@@ -50,6 +56,8 @@ class GridFiles:
         """Of several tables, the first lists the buses, and each row of another adds to one."""
         sources = given if isinstance(given, list) else [given]
         rows: list[tuple[Place, dict[str, Any]]] = []
+        loose: list[tuple[Place, str, dict[str, Any]]] = []
+        storage: list[tuple[Place, str]] = []
         for number, source in enumerate(sources):
             by_name = {bus["name"]: bus for _, bus in rows}
             sheet = self._sheet("buses", source, {*by_name, *self.idle}, 1 if sources[1:] else 2)
@@ -60,6 +68,13 @@ class GridFiles:
             spelled, every = speller({*by_name, *self.idle}), range(sheet.table.rows)
             out = {r for r in every if self.idle and spelled(sheet.text(r, "name")) in self.idle}
             found = sheet.keep(partial(_bus, sheet, self._volts), sheet.in_service(out))
+            for place, part in found:
+                name = spelled(part["name"])
+                loose.append((place, name, part.pop(_LOOSE)))
+                if sheet.needs_energy and "capacity_kwh" not in part:
+                    if "capacity_kwh" in sheet.columns:
+                        raise place.error(_ENDLESS)
+                    storage.append((place, name))
             if not number:
                 rows, listed_names = found, {sheet.text(row, "name") for row in every}
                 self.idle = listed_names - {"", *(bus["name"] for _, bus in rows)}
@@ -67,6 +82,11 @@ class GridFiles:
                 continue
             for place, part in found:
                 _add(by_name[place.choose("bus", spelled(part.pop("name")), by_name)], part, place)
+        by_name = {bus["name"]: bus for _, bus in rows}
+        _attach(loose, by_name)
+        for place, name in storage:
+            if "capacity_kwh" not in by_name[name]:
+                raise place.error(_ENDLESS)
         for _, bus in rows:
             for key in ("min_kw", "max_kw"):
                 if bus.get(key) == 0 and "rating_kw" not in bus:
@@ -112,7 +132,7 @@ class GridFiles:
         if both_ways and not all_mirrored:
             raise sheet.table.place.error("both_ways, but some line has no equal row the other way")
         if both_ways:
-            rows = [(place, line) for place, line in rows if line.start <= line.end]
+            rows = _paired(rows)
         elif both_ways is None and mirrored and all_mirrored and len(mirrored) > 1:
             raise sheet.table.place.error(
                 "every line is there once in each direction; beside the file's name, give "
@@ -204,6 +224,24 @@ class GridFiles:
         return [link for _, link in rows]
 
 
+def _paired(rows: list[tuple[Place, Line]]) -> list[tuple[Place, Line]]:
+    """One line for each two rows. It has what either of them gives, such as one end's relay."""
+    backward: dict[tuple[str, str, float], list[Line]] = defaultdict(list)
+    for _, line in reversed(rows):
+        if line.start > line.end:
+            backward[line.end, line.start, line.ohm].append(line)
+    found = [(place, line) for place, line in rows if line.start <= line.end]
+    for place, line in (row for row in found if row[1].start != row[1].end):
+        other = backward[line.start, line.end, line.ohm].pop()
+        for key in ("inductance_uh", "max_a", "trip_after_ms"):
+            ours, theirs = getattr(line, key), getattr(other, key)
+            if ours is None:
+                setattr(line, key, theirs)
+            elif theirs not in (None, ours):
+                raise place.error(f"the row for the other direction has another {key}; give one")
+    return found
+
+
 def _ends_of(line: Line) -> _Ends:
     return frozenset((line.start, line.end))
 
@@ -262,12 +300,27 @@ def _data_sheet(sheet: Sheet, row: int, may_have_converter: bool) -> dict[str, A
     """A 0 means that there is no such thing, unless that is a value which a converter can have."""
     found: dict[str, Any] = {key: sheet.number(row, key) for key in data_sheets.OF_BUSES}
     found |= {key: sheet.flag(row, key) for key in data_sheets.FLAGS}
-    if not may_have_converter:  # a column may be filled down past the converters
-        found = {key: found[key] for key in found if key not in sheets.KEYS}
-    for key, needed in equipment.NEEDS.items():
-        if not found[needed]:
-            found[key] = None
-    return {key: one for key, one in found.items() if one or (one == 0 and key in _MAY_BE_ZERO)}
+    found = {key: one for key, one in found.items() if one or (one == 0 and key in _MAY_BE_ZERO)}
+    loose = {}
+    for key, needed in _NEEDS.items():
+        is_met = may_have_converter if needed == "rating_kw" else needed in found
+        if key in found and not is_met:
+            value = found.pop(key)
+            if value or (needed != "rating_kw" and needed not in sheet.columns):
+                loose[key] = value
+    return found | {_LOOSE: loose}
+
+
+def _attach(
+    loose: list[tuple[Place, str, dict[str, Any]]], buses: dict[str, dict[str, Any]]
+) -> None:
+    """Settings count wherever another table has given a bus what they are for.
+
+    Elsewhere they do not, as a column may be filled down past that equipment.
+    """
+    for place, name, settings in loose:
+        bus = buses[name]
+        _add(bus, {key: one for key, one in settings.items() if _NEEDS[key] in bus}, place)
 
 
 def _add(bus: dict[str, Any], part: dict[str, Any], place: Place) -> None:

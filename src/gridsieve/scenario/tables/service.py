@@ -1,14 +1,19 @@
 """The words in which a table or a graph says whether something is in service, and closed."""
 
+import re
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
 from gridsieve.scenario.tables.cells import plain, tidy
 
 KEYS = {  # with the other headings that they go by
-    "in_service": ("status", "state", "active", "closed", "enabled", "br_status"),
-    "out_of_service": ("open", "disabled"),
+    "in_service": ("status", "state", "active", "closed", "is_closed", "enabled", "br_status"),
+    "out_of_service": ("open", "is_open", "disabled"),
+    "switch_status": ("switch_state", "switch_position", "breaker_status", "breaker_state"),
     "normally_open": ("normal_open",),
+    "normally_closed": ("normal_state", "normal_status", "normal_position"),
+    "from_status": ("connected1",),
+    "to_status": ("connected2",),
 }
 _YES = ("1", "1.0", "true", "yes", "y", "x")
 _EITHER = ("on", "off")  # under a heading such as `disabled`, of the flag or of the equipment
@@ -16,6 +21,9 @@ _NO = ("0", "0.0", "false", "no", "n")
 _IN_SERVICE = ("closed", "on", "in", "in service", "active", "up")
 _OUT_OF_SERVICE = ("open", "off", "out", "out of service", "inactive", "down")
 _POSITIONS = ("closed", "open")
+_NORMS = ("normally_open", "normally_closed")
+_OF_A_STATE = re.compile("status|state(?!of)|closed|connected|service|active|enabled|energi[sz]ed")
+_OF_ITS_OPPOSITE = re.compile("open|disconnected|outofservice|inactive|disabled|offline|tripped")
 _VAGUE = ("status", "state", "brstatus")  # a 1 may mean "closed", or only "in service"
 
 Standing = Literal["closed", "open", "out of service"]
@@ -32,8 +40,9 @@ class State(NamedTuple):
     @property
     def is_position(self) -> bool:
         """Of a switch, as it stands now."""
-        says_so = plain(self.heading) in _POSITIONS or tidy(self.cell) in _POSITIONS
-        return says_so and self.key != "normally_open"
+        words = plain(self.heading).removeprefix("is"), tidy(self.cell)
+        says_so = self.key == "switch_status" or any(word in _POSITIONS for word in words)
+        return says_so and self.key not in _NORMS
 
 
 def is_on(key: str, cell: str) -> bool | None:
@@ -47,11 +56,22 @@ def is_on(key: str, cell: str) -> bool | None:
     return False if word in no or word in _OUT_OF_SERVICE else None
 
 
+def unread_key(heading: str, cells: Iterable[str]) -> str | None:
+    """The key under which a column would open something, if it looks like one of states."""
+    words, name = {tidy(cell) for cell in cells} - {""}, plain(heading)
+    key = "out_of_service" if _OF_ITS_OPPOSITE.search(name) else "in_service"
+    is_named = key == "out_of_service" or _OF_A_STATE.search(name)
+    if not words.isdisjoint(("open", "out of service")):
+        return "switch_status" if words <= {*_POSITIONS} else "in_service"
+    said = {is_on(key, word) for word in words}
+    return key if is_named and False in said and None not in said else None
+
+
 def standing(cells: Iterable[State]) -> Standing | None:
     """What a row's cells come to, or None if they disagree. A switch's position beats its norm."""
     states = list(cells)
     positions = {one.is_on for one in states if one.is_position}
-    norms = [one for one in states if one.key == "normally_open"]
+    norms = [one for one in states if one.key in _NORMS]
     others = [one for one in states if not one.is_position and one not in norms]
     if not all(one.is_on for one in others):
         return "out of service"

@@ -134,6 +134,8 @@ class Sheet:
                 most_rows=limits.GRID_FILE_ROWS,
             )
         self._is_storage = kind == "buses" and self._take_storage()
+        is_endless = _STORAGE_CHARGE["capacity_kwh"] in map(plain, self.source.ignore)
+        self.needs_energy = self._is_storage and not is_endless
         self._cells: dict[str, list[str | None]] = {}
         self._converted: dict[str, units.Unit] = {}  # by key: the unit that its column has
 
@@ -273,6 +275,8 @@ class Sheet:
         self._refuse_unmodelled(rest)
         if self._kind == "buses":
             self._refuse_powers(rest)
+            self._refuse_energies(rest)
+        self._refuse_states(rest)
         table.ignore(rest)
 
     def _refuse_powers(self, columns: list[int]) -> None:
@@ -289,6 +293,31 @@ class Sheet:
                     f"the column {shown(heading)} is a power, and is not read; beside the file's "
                     f"name, give its key, as in load_{suffix} = {shown(heading)} or "
                     f"generation_{suffix} = {shown(heading)}, or list it under ignore"
+                )
+
+    def _refuse_energies(self, columns: list[int]) -> None:
+        """Unread, they would leave a battery endless or half full. A named key has settled that."""
+        table = self.table
+        for at in columns:
+            heading = table.headings[at]
+            unit = table.unit(at, "energy", heading)
+            is_size = bool(unit and (unit.quantity == "energy" or unit.name.endswith("ah")))
+            key = "capacity_kwh" if is_size else data_sheets.stored_energy(plain(heading))
+            if key and key not in self._named and re.search("[1-9]", "".join(table.texts(at))):
+                raise table.place.error(
+                    f"the column {shown(heading)} may say what a battery holds, and is not read; "
+                    f"beside the file's name, give {key} = the heading of a column that has it, "
+                    "or list this one under ignore"
+                )
+
+    def _refuse_states(self, columns: list[int]) -> None:
+        for at in columns:
+            heading = self.table.headings[at]
+            if key := service.unread_key(heading, self.table.texts(at)):
+                raise self.table.place.error(
+                    f"the column {shown(heading)} may say what is open or out of service, and is "
+                    f"not read; beside the file's name, give {key} = {shown(heading)}, or list it "
+                    "under ignore"
                 )
 
     def refuse_if_it_adds_nothing(self) -> None:
@@ -396,7 +425,7 @@ class Sheet:
         states = [
             service.State(key, self.table.headings[at], self.text(row, key), self.is_on(row, key))
             for key, at in self.columns.items()
-            if key in service.KEYS
+            if key in service.KEYS and (self.text(row, key) or key != "switch_status")
         ]
         if (standing := service.standing(states)) is None:
             raise self.table.at(row).error(

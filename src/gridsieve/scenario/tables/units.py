@@ -111,7 +111,7 @@ _RESPELLINGS = {  # in this order
     r"(?i)‰|\bper mille\b": "permille",
     r"\bmV\b": "millivolt",
     r"\bw/(o\b| )": "with ",
-    r"(?<=W) ?/ ?(?=\d+ ?min)": ", ",  # a mean over that time
+    r"(?<=W)[ ·*.](s|min|h)\^?[-\u2212]1\b": r"/\1",
     r"(?i) ?/ ?| (per|pro|je) |(?<=ohm) (?=k?m\b)|(?<=ohms) (?=k?m\b)": "/",
     r"(?i) \(per ([^)]+)\)": r"/\1",
     r"[ .·]?m\^?[-\u2212]2": "/m2",
@@ -132,6 +132,7 @@ _QUALIFIER = "avg|average|mean|median|min|max|sum|total|net|peak|[ad]c"  # as ma
 _NO_UNIT = (
     "in|out|el|pv|ev|raw|actual|forecast|measured|hourly|daily|north|south|east|west|[ns][ew]"
 )
+_KIND = "active|real|apparent|rated|nominal|gross|power|load|unit|per|en"
 _END = re.compile(rf"(?i)(\W+({_QUALIFIER}))*\W*([(\[].*)?$")
 _BRACKET = r"(?i)[(\[](?!(?:{})\b)\w[^()\[\]]*[)\]]"  # that begins with none of these words
 _POWER_OF_TEN = re.compile(r"(?<!\d)10(?:(?:\^|\*\*)[+\u2212-]?\d+|\u207b?[¹²³\u2074-\u2079])")
@@ -140,6 +141,7 @@ _NO_COUNT = r"(?<![\W\d]\d)(?<!^\d)"  # before a sign, as in the rating 12x0.5 k
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
     rf"(?i)([(\[]|\bin )({_STEP}) ?[kmg]?w"
     rf"|((?<![a-z\d])x|{_NO_COUNT}\u00d7|\u00f7|wh? ?[x*/]|[)\]] ?\*) ?(10+|{_STEP})\b"
+    r"(?! ?(s|sec|min|h)\b)"
     rf"|{_NO_COUNT}(?<!\d )((?<![a-z])x|[\u00d7*]) ?0[.,]\d"
     rf"|((?<!\d)['\u2019]|[(\[]|\bin |\b[kmg]?wh?[)\],]? |, (?=000 ?[kmg]?w))000\b|\b000s\b"
     rf"|\b({_MULTIPLES}|(hundred|thousand|million) ([kmg]?wh?|\w*watt\w*))\b"
@@ -148,6 +150,10 @@ _TIMES, _NUMBER = "[x*·\u00d7\u2219\u22c5]", r"\d[\d.,]*(e[+-]?\d+)?"
 _FACTOR = re.compile(  # any that shares its brackets with nothing but the unit, which is the @
     rf"(?i)[(\[](({_TIMES} ?{_NUMBER}|{_NUMBER} ?{_TIMES}) ?@|{_NUMBER} ?@/(bit|count|digit|lsb)"
     rf"|@ ?(({_TIMES}|[/\u00f7]) ?{_NUMBER}| ({_STEP})))[)\]]"
+)
+_MULTIPLE = re.compile(  # what stands before a unit, and may be a word for a number
+    rf"(?i)[(\[](?!({_QUALIFIER}|{_NO_UNIT}|{_KIND})\b)[^\W\d_]+\.? ?$"
+    r"|(\b(tsd|mio|mrd|mil|mln|\u0442\u044b\u0441|\u043c\u043b\u043d)\.?|[十百千万萬亿億]) ?$"
 )
 _PLAIN_SCALE = re.compile(  # whether or not the heading has a unit
     rf"(?i)[(\[](({_TIMES}|[/\u00f7]) ?({_STEP}|100+))[)\]]"
@@ -188,7 +194,7 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
     for unit, start, end in _terms(words):
         before, after, word = words[:start], words[end:], words[start:end].lower()
         if unit.quantity in (meant, *likely[:2]):
-            scaled = scaled or _FACTOR.search(f"{before}@{after}")
+            scaled = scaled or _FACTOR.search(f"{before}@{after}") or _MULTIPLE.search(before)
         opens, closes = before.endswith(("(", "[")), after.startswith((")", "]"))
         last, letter = _END.match(after), word.isalpha() and len(word) == 1
         announced = before.lower().endswith((f"{unit.quantity} ", "voltage "))  # as in current_a
@@ -203,7 +209,8 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
         ):
             found.append((2, unit))
         elif unit.quantity not in likely:
-            if opens and closes and not timed and not (letter and meant == "power"):
+            is_part = meant == "power/time" and opens  # as in (kW per quarter)
+            if is_part or (opens and closes and not timed and not (letter and meant == "power")):
                 found.append((1, unit))
         elif amount := _AMOUNT.search(before):
             rating = unit.quantity in likely[:2] or (word == "%" and before.endswith(" "))
@@ -232,6 +239,8 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
 
 def _respelled(text: str, meant: Quantity) -> str:
     words = unicodedata.normalize("NFKC", text).strip()
+    if meant != "power/time":
+        words = re.sub(r"(?<=W) ?/ ?(?=\d+ ?min)", ", ", words)  # a mean over that time
     for spelling, usual in _RESPELLINGS.items():
         words = re.sub(spelling, usual, words)
     if symbol := SYMBOLS.get(meant):

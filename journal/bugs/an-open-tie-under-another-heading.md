@@ -1,0 +1,11 @@
+# An open line was closed if its state had another heading
+
+A model that tested users' tables found it. Under `Switch status`, `is_open`, `Normal`, `to_status` or `connected2`, an open tie was simulated as closed, and a sagging site was `held`.
+
+**Cause.** Unread columns were refused only if they were powers or counts.
+
+**Fix.** The headings with one meaning are read. Any other column is refused if a cell says `open` or `out of service`, or if its heading names a state and a flag in it would open something. `Normal` and `Position` are refused and not read, as a table may have several such columns.
+
+**Open.** An edge of a GraphML file whose state has an unknown name is still kept.
+
+**Tests.** `tests/scenario/test_nothing_dropped.py`.
