@@ -140,7 +140,8 @@ def run(
     machines = hosts.parse(host_options)
     with deadline(timeout):  # a pipe waits for its reader
         fed = feeds.open_feeds(feed, metrics, scenario, out, engine, machines)
-    page = _serve(out, engine, watch_port, host_options) if watch else None
+    page = _serve(out, engine, watch_port, resume, host_options) if watch else None
+    is_guest = machines is not None and machines.is_guest
     stop: BaseException | None = None
     bar = RunBar(scenario, engine, fed)
     early = _Early(out, bar.stop)
@@ -163,11 +164,12 @@ def run(
                 verdicts=verdicts,
             )
     except (KeyboardInterrupt, SimulatorError, OSError) as error:
-        if not (out / manifest.FILE_NAME).exists() or (out / "summary.json").exists():
-            raise _with_advice(error, out) from None
+        is_ours = verdicts.conclusion is not None and (not is_guest or verdicts.stood_in)
+        if not (out / names.MANIFEST).exists() or ((out / names.SUMMARY).exists() and not is_ours):
+            raise (error if _can_go_on(out) else _with_advice(error, out)) from None
         stop = error
         terminal.complain(shell.diagnose(error)[0])
-    if stop is None and machines is not None and machines.is_guest and not verdicts.stood_in:
+    if stop is None and machines is not None and is_guest and not verdicts.stood_in:
         if page is not None and verdicts.conclusion is not None:
             page.end(verdicts.conclusion.verdict)
         words = f"Host {machines.here} has done its part. Host 0 or its stand-in gives the verdict."
@@ -221,6 +223,7 @@ def gather(
         workers, tell=early.tell, islands=None if tables and not islands else [*islands]
     )
     machines = hosts.parse(host_options)
+    fetching.require_islands(folder, parts, islands)
     holding = partial(_holding, folder, parts, waits=machines is not None)
     if machines is None:
         fetching.from_parts(folder, parts, terminal.note, holding)
@@ -285,7 +288,7 @@ def _holding(folder: Path, parts: tuple[Path, ...], waits: bool) -> Iterator[Non
         yield
 
 
-def _serve(out: Path, engine: str, port: int, host_options: dict[str, Any]) -> "Page":
+def _serve(out: Path, engine: str, port: int, resume: bool, host_options: dict[str, Any]) -> "Page":
     """The page lasts until the command has printed its result."""
     from gridsieve.tools import watch
 
@@ -293,6 +296,8 @@ def _serve(out: Path, engine: str, port: int, host_options: dict[str, Any]) -> "
         raise InputError("--watch is for live runs: a virtual one has no clock")
     gather = terminal.command_line("gather", out.absolute(), options=hosts.for_gather(host_options))
     recovery = f"To judge what was recorded: {gather}"
+    if resume:
+        recovery = "To go on with the run, give the same command again."
     if "," in (host_options["names"] or ""):
         stop = terminal.command_line("stop", host_options["data"] or out.absolute())
         recovery = (
@@ -352,6 +357,16 @@ def _absent(folder: Path) -> list[str]:
     if given["index"] is not None:
         lines.append("Give it on the other hosts too, with their --host-index and --no-tables.")
     return lines
+
+
+def _can_go_on(folder: Path) -> bool:
+    """Then the command that has failed is also the one to give next."""
+    from gridsieve.records.mirror import read_ledger
+
+    ledger = read_ledger(folder)
+    is_shared = len({writer.index for writer in ledger.writers.values()}) > 1
+    is_open = ledger.verdict is None and not (folder / names.MANIFEST).exists()
+    return is_open and (is_shared or (folder / names.RESUME).exists())
 
 
 def _with_advice(error: BaseException, folder: Path) -> BaseException:

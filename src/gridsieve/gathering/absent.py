@@ -56,6 +56,10 @@ Wanted = dict[int, list[KeySpan]]  # by island, the segments that its outcome re
 Tables = Callable[[Wanted, Path], None]  # puts those islands' long tables and tapes into a folder
 
 
+class Lacking(SimulatorError):
+    """What is at hand does not suffice to seal a folder without its tables."""
+
+
 class _Given(msgspec.Struct):
     verdict: Verdict
     files: dict[str, bytes]  # of the scenario, as it was before round 0
@@ -80,12 +84,12 @@ def seal(
     outcomes = {number: Outcome.decode(data) for number, data in concluded.outcomes.items()}
     conclusion.read_outcomes(ledger, segments, outcomes)
     if len(outcomes) < len(planned.islands):
-        raise SimulatorError("the run's store has lost an outcome that its verdict rests on")
+        raise Lacking("the run's store has lost an outcome that its verdict rests on")
     if bare := [number for number, one in outcomes.items() if one.records is None]:
         found, entries = sources.find(folder, parts)
         course = Course(found.history(planned))
         if any(lacking(outcomes[at].run.segments, found.outlines.spans) for at in bare):
-            raise SimulatorError(f"{folder}: the logs here lack a part of the run")
+            raise Lacking(f"{folder}: the logs here lack a part of the run")
         for number, records in record(course, bare, entries, [], None)[1].items():
             outcomes[number].records = records
     files = _logged_files(ledger, segments) or {
@@ -115,7 +119,7 @@ def seal_cut_short(folder: Path, workers: int | None, parts: Sequence[Path] = ()
         or lacking(found.outlines.spans, log.index([folder]).spans())
     )
     if is_short or not found.outlines.files:
-        raise SimulatorError("its own log does not have all of the run")
+        raise Lacking("its own log does not have all of the run")
     planned = shared.planned(found.outlines.files)
     judge, numbers = Follower(folder, planned, workers), [*range(len(planned.islands))]
     disks = found.disks(found.history(planned).scenario.events)
@@ -199,7 +203,9 @@ def fill(
     )
     needed = given.segments or [track.segments for track in course.tracks]
     course.info.rounds_run = info.rounds_run  # by which the tables are cut into files
-    wanted = _wanted(folder, planned, info.absent if islands is None else islands) & {*info.absent}
+    wanted = require_known(folder, planned, info.absent if islands is None else islands) & {
+        *info.absent
+    }
     numbers = {one.name: at for at, one in enumerate(planned.islands) if one.name in wanted}
     if unjudged(info, held):
         raise SimulatorError(_UNJUDGED.format(folder=folder))
@@ -252,7 +258,7 @@ def keepers(info: RunInfo, islands: Collection[str] | None = None) -> list[str]:
     return old_runs.keepers(info, wanted)
 
 
-def _wanted(folder: Path, scenario: Scenario, islands: Collection[str]) -> set[str]:
+def require_known(folder: Path, scenario: Scenario, islands: Collection[str]) -> set[str]:
     known = [island.name for island in scenario.islands]
     return {Place(str(folder)).choose("island", name, known) for name in islands}
 

@@ -19,7 +19,7 @@ from gridsieve.gathering import copies
 from gridsieve.gathering.course import Course
 from gridsieve.judge.tables import as_numpy
 from gridsieve.records.info import saved_info
-from gridsieve.runfolder import manifest, names, results, series
+from gridsieve.runfolder import manifest, names, removal, results, series
 from gridsieve.runfolder.tables import groups_with_room, reader
 from gridsieve.system import folders
 
@@ -71,10 +71,7 @@ def move_in(draft: Path, *, sync: bool) -> None:
     if sync:
         folders.sync_path(folder)
     holders = list(_merge(draft, ".", manifest.with_folders(listed)))
-    numbered = (path for name in series.TABLES for path in folder.glob(f"{name}.parquet/[0-9]*"))
-    for path in (*numbered, folder / "left_out.parquet"):
-        if path.suffix == ".parquet" and str(path.relative_to(folder)) not in listed:
-            path.unlink(missing_ok=True)
+    removal.remove_replaced(folder, listed)
     if sync:
         folders.sync_all(folder, holders)
         folders.sync_path(draft / names.MANIFEST)

@@ -14,9 +14,12 @@ from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.gathering import absent, copies, quorum, shared, tabling
 from gridsieve.gathering import draft as drafts
+from gridsieve.gathering.conclusion import Conclusion
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import record, summed_up
-from gridsieve.gathering.sources import Sources, find, saved_keys
+from gridsieve.gathering.sources import Sources, find, saved_keys, scenario_files
+from gridsieve.judge import outside, saved
+from gridsieve.ledger.state import Ledger
 from gridsieve.legacy.folders import is_format_1
 from gridsieve.records import log
 from gridsieve.records.info import RunInfo, saved_info
@@ -24,7 +27,7 @@ from gridsieve.records.mirror import adopt_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.saved import image_of
 from gridsieve.records.segment import Segment, lacking
-from gridsieve.runfolder import key_seed, manifest, names, published
+from gridsieve.runfolder import key_seed, manifest, names, published, removal
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
@@ -64,7 +67,7 @@ def gather(
         return kept
     restarts = bool(found.old and found.old.has_restarts)
     if kept.complete and listed and not restarts and not manifest.problems(folder):
-        _remove_logs(folder)
+        _remove_logs(folder, found.ledger, sync)
         return kept
     if "run.json" in altered:
         before = None
@@ -90,7 +93,7 @@ def gather(
             drafts.move_in(draft, sync=sync)
             arrived = info.complete and not manifest.differences(folder, drafted)
     if info.complete and arrived:
-        _remove_logs(folder)
+        _remove_logs(folder, found.ledger, sync)
     return info
 
 
@@ -103,14 +106,17 @@ def _restore(found: Sources, entries: log.Index, sync: bool) -> None:
 
 
 def _stores(segment: Segment) -> list[bytes]:
-    whole = (pages for saved in segment.saved if saved.is_whole for pages in saved.pages.values())
+    whole = (pages for one in segment.saved if one.is_whole for pages in one.pages.values())
     return [*map(image_of, whole), *(image for _, _, image in segment.stores)]
 
 
-def _remove_logs(folder: Path) -> None:
-    """All at once, so that a kill leaves no part of them to pass for the whole."""
-    if (folder / FOLDER).exists() and not names.has_foreign_records(folder):
-        drafts.discard((folder / FOLDER).rename(folder / names.DRAFT))
+def _remove_logs(folder: Path, ledger: Ledger, sync: bool) -> None:
+    """The hosts' verdict is saved first. It has seen rounds that the tables may lack."""
+    if ledger.verdict and not (folder / names.SUMMARY).exists() and not outside.stored(folder):
+        concluded = Conclusion.decode(ledger.verdict.payload)
+        if concluded.stands(folder):
+            saved.save(concluded.verdict, folder, sync=sync)
+    removal.remove_logs(folder)
 
 
 def _make(
@@ -131,7 +137,7 @@ def _make(
     folder = draft.parent
     if before is not None and lacking(before.segments, found.outlines.spans):
         return None
-    files = found.outlines.files or _scenario_files(found.folders)
+    files = found.outlines.files or scenario_files(found.folders)
     if not files:
         return None
     shared.write_scenario(draft, files)
@@ -162,15 +168,6 @@ def _make(
 def _tabled(entries: log.Index) -> int:
     """The round up to which any of these segments has given up its rows to tables."""
     return max((log.decode(entry.frame(), ()).tabled for entry in entries.values()), default=0)
-
-
-def _scenario_files(sources: list[Path]) -> dict[str, bytes]:
-    """For logs that lack them. Of a virtual run's, only the first island's has them."""
-    for folder in sources:
-        paths = manifest.scenario_files(folder)
-        if all(path.is_file() and manifest.is_as_sealed(folder, path.name) for path in paths):
-            return {path.name: path.read_bytes() for path in paths}
-    return {}
 
 
 def _read_scenario(draft: Path) -> Scenario:

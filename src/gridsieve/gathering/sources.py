@@ -103,6 +103,15 @@ def saved_keys(folder: Path) -> PublicKeys:
     return PublicKeys()
 
 
+def scenario_files(places: Sequence[Path]) -> dict[str, bytes]:
+    """Of the first folder that has them intact. Of a virtual run's logs, only one has them."""
+    for folder in places:
+        paths = manifest.scenario_files(folder)
+        if all(path.is_file() and manifest.is_as_sealed(folder, path.name) for path in paths):
+            return {path.name: path.read_bytes() for path in paths}
+    return {}
+
+
 def find(folder: Path, parts: Sequence[Path]) -> tuple[Sources, log.Index]:
     """All that these folders, and the hosts' folders in them, hold of one run."""
     places, mark = locate(folder, parts)

@@ -75,7 +75,7 @@ class SqliteDisk:
         if not read_only:
             folders.make(path.parent)
         with self._failing():
-            uri = path.absolute().as_uri() + ("?mode=ro&vfs=unix-none" if read_only else "")
+            uri = path.absolute().as_uri() + (_read_only(path) if read_only else "")
             self._database = sqlite3.connect(
                 uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
             )
@@ -145,6 +145,12 @@ class SqliteDisk:
             yield
         except (sqlite3.Error, ValueError) as error:
             raise OSError(errno.EIO, str(error), str(self._path)) from None
+
+
+def _read_only(path: Path) -> str:
+    """Unless the database is called immutable, SQLite makes the write-ahead log that it lacks."""
+    has_log = path.with_name(f"{path.name}-wal").exists()
+    return "?mode=ro&vfs=unix-none" + ("" if has_log else "&immutable=1")
 
 
 def _new_id() -> str:

@@ -78,6 +78,12 @@ def has_logs(folder: Path) -> bool:
     return any(folder.glob(f"{FOLDER}/{LOGS}"))
 
 
+def has_results(folder: Path) -> bool:
+    """Whether it has any store, table or tape, which a new run would replace."""
+    kinds = "state/*/*/store", TAPE, SUMMARY, *(f"{name}.parquet" for name in TABLES)
+    return any(any(folder.glob(pattern)) for pattern in kinds)
+
+
 def has_foreign_records(folder: Path) -> bool:
     """Whether ``records`` holds what no run has put there. Users have folders of that name too."""
     files = (path for path in folder.glob(f"{FOLDER}/**/*") if not path.is_dir())

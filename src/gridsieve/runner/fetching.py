@@ -10,7 +10,7 @@ from gridsieve.engine.cluster.collecting import Found, Note
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import concluding
 from gridsieve.engine.verdicts import Verdicts
-from gridsieve.errors import InputError, SimulatorError
+from gridsieve.errors import InputError
 from gridsieve.gathering import absent, shared, sources
 from gridsieve.gathering.conclusion import Conclusion
 from gridsieve.records import log
@@ -38,6 +38,8 @@ def from_afar(
     _require_room(out, run)
     with _reading(out, hosts, run, note) as found:
         if found is not None:
+            if verdicts.islands and (planned := _planned(found)):
+                absent.require_known(out, planned, verdicts.islands)
             folders.make(out)
             with holding():
                 _take(found, out, verdicts, note)
@@ -46,10 +48,17 @@ def from_afar(
     return [part] if part else []
 
 
+def require_islands(out: Path, parts: Sequence[Path], islands: Sequence[str]) -> None:
+    """Before anything is written, if these folders have the run's scenario."""
+    places = [one for one in (out, *parts) if one.is_dir()]
+    if islands and (files := sources.scenario_files(places)):
+        absent.require_known(out, shared.planned(files), islands)
+
+
 def from_parts(out: Path, parts: Sequence[Path], note: Note, holding: Holding) -> None:
     """Hosts keep copies of others' logs, such as that of a lost host."""
     places, mark = sources.locate(out, parts)
-    with collecting.in_folders(places) as found:
+    with collecting.in_folders(places, note) as found:
         if found is not None and not _is_complete(out):
             _require_room(out, mark.run)
             folders.make(out)
@@ -70,7 +79,7 @@ def _reading(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
         with collecting.on_hosts(out, hosts, run, note) as found:
             yield found
     else:
-        with collecting.in_store(hosts.store, run) as found:
+        with collecting.in_store(hosts.store, run, hosts.wait_s) as found:
             yield found
 
 
@@ -85,9 +94,9 @@ def _take(found: Found, out: Path, verdicts: Verdicts, note: Note) -> None:
         if verdicts.islands is not None and not _may_have_the_only_rows(out):
             wanted = [at for at, one in enumerate(planned.islands) if one.name in verdicts.islands]
             found.copy_to(out, wanted, [], note)
-            if manifest.listed(out) and info and info.absent:
+            if manifest.listed(out) and info and info.absent and concluded.stands(out):
                 return
-            with suppress(OSError, SimulatorError):  # then all logs are needed after all
+            with suppress(OSError, absent.Lacking):  # then all logs are needed after all
                 absent.seal(out, planned, found.ledger, found.segment)
                 verdicts.conclusion, verdicts.sealed = concluded, True
                 return

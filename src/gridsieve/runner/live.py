@@ -1,7 +1,6 @@
 """This machine's side of a live run: its folder, its seat, the launcher, and the run folder."""
 
 import os
-import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
@@ -23,7 +22,7 @@ from gridsieve.plugins import archive, current
 from gridsieve.records import log
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
-from gridsieve.runfolder import names
+from gridsieve.runfolder import names, removal
 from gridsieve.runner import resuming, tables
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
@@ -48,13 +47,11 @@ def run(
     if resuming.is_finished(out, hosts) and not resuming.was_stood_in_for(out, hosts):
         if not resume:
             raise folders.taken(out)
+        if resuming.has_logs_left(out, hosts):
+            with folders.running(out):
+                gather(out, workers=verdicts.workers)
         return note("the run in this folder has ended")
-    if (
-        hosts.is_guest
-        and resume
-        and secret is None
-        and parts.folder_on(parts.find(out, hosts)) == 0
-    ):
+    if resume and secret is None and resuming.has_done_its_part(scenario, slowdown, out, hosts):
         return note("this host's run has ended")
     with ExitStack() as exits:
         folder = exits.enter_context(_holding(out, hosts, secret))
@@ -62,13 +59,14 @@ def run(
             gather(out, workers=verdicts.workers)
             return note("the run in this folder has ended")
         is_new = resuming.is_new(scenario, folder)
-        if not is_new:
+        seat: Seat | None = None
+        if is_new:
+            exits.enter_context(removal.undoing(folder, lambda error: _is_void(seat, error)))
+        else:
             note("resuming the run in this folder")
         secret = secret or _secret(folder, hosts, resume, is_new)
         seat = Seat(scenario, out, folder, hosts, secret, slowdown=slowdown, resumes=resume)
         seated(seat)
-        if is_new:
-            exits.enter_context(_without_a_trace(seat))
         if hosts.is_guest:
             parts.Label(Out.of(out), parts.folder_on(folder)).save(folder)
         if hosts.index is None and not hosts.is_alone:
@@ -99,17 +97,9 @@ def _holding(out: Path, hosts: Hosts, secret: bytes | None) -> Iterator[Path]:
             yield out
 
 
-@contextmanager
-def _without_a_trace(seat: Seat) -> Iterator[None]:
+def _is_void(seat: Seat | None, error: BaseException) -> bool:
     """A first start that is refused, or never gets into its run, can simply be given again."""
-    try:
-        yield
-    except BaseException as error:
-        is_refused = seat.is_refused or (seat.alone and not seat.has_run)
-        if not seat.has_joined or (is_refused and isinstance(error, InputError)):
-            for name in (FOLDER, "state"):
-                shutil.rmtree(seat.folder / name, ignore_errors=True)
-        raise
+    return seat is None or not seat.has_joined or (seat.is_void and isinstance(error, InputError))
 
 
 def _secret(folder: Path, hosts: Hosts, resume: bool, is_new: bool) -> bytes:
@@ -200,8 +190,7 @@ def _make_folder(
         if not verdicts.sealed:
             gather(seat.out, [seat.folder], scenario=scenario, workers=verdicts.workers)
         # The others stand in only until they are dismissed.
-        is_unsaved = not (seat.alone or (seat.out / names.SUMMARY).exists())
-        if is_unsaved and (verdict := verdicts.on(seat.out)):
+        if not (seat.out / names.SUMMARY).exists() and (verdict := verdicts.on(seat.out)):
             judge.save(verdict, seat.out)
 
 

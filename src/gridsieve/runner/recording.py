@@ -172,11 +172,13 @@ def claim(
     """The hosts of one run may share a file system, and each may come back to its own part."""
     if hosts is not None and hosts.returns_to(out):
         return nullcontext()
-    text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario)) | dict(more)
+    text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
     if sync:  # else nobody will look at the folder
         from gridsieve import plugins
 
         beside |= plugins.attachments(scenario)
-    shared = hosts is not None and hosts.may_use(out, {"scenario.toml", *beside})
+    beside |= more  # these say that all before them is there
+    own = {"scenario.toml", *beside}
+    shared = hosts is not None and hosts.may_use(out, own, names.RESUME in own)
     beside["run.json"] = RunInfo(engine=engine).encode()  # however soon the run is killed
     return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)

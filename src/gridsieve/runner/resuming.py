@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import json
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster import parts, terms
+from gridsieve.engine.cluster import collecting, parts, terms
 from gridsieve.engine.cluster.holdings import REGISTERS, SPOOL
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.errors import InputError
@@ -71,13 +71,36 @@ def was_stood_in_for(out: Path, hosts: Hosts) -> bool:
     return hosts.is_guest and parts.folder_on(parts.find(out, hosts)) == hosts.here
 
 
+def has_done_its_part(scenario: Scenario, slowdown: float | None, out: Path, hosts: Hosts) -> bool:
+    """Whether this guest's last run in ``out`` has ended, and is the one that is meant."""
+    part = parts.find(out, hosts) if hosts.is_guest else None
+    if part is None or parts.folder_on(part) != 0:
+        return False
+    ledger, ours = read_ledger(part), terms.of(scenario, slowdown, None)
+    del ours[terms.VERSION]
+    if ledger.entries and terms.difference(ours, ledger.start.terms):
+        return False
+    run = parts.run_in(part)
+    if hosts.store is not None:
+        return collecting.run_in_store(hosts.store, hosts.wait_s) == run
+    return collecting.run_of_host_0(hosts, hosts.secret()) in (None, run)
+
+
+def has_logs_left(out: Path, hosts: Hosts) -> bool:
+    """Whether the command that made the folder's tables was killed before it had cleared up."""
+    info = saved_info(out)
+    is_whole = info is not None and info.complete and not info.absent
+    return is_whole and not hosts.is_guest and bool(read_ledger(out).verdict)
+
+
 def is_new(scenario: Scenario, folder: Path) -> bool:
     """Whether a host's folder has nothing of a run. Refuses one that no command can go on with."""
     kept = (folder / one for one in (SPOOL, REGISTERS))
     if read_ledger(folder).entries or any(path.exists() for path in kept):
         return False
     claim, text = folder / "scenario.toml", scenarios.dumps(scenario).encode()
-    if names.has_logs(folder) or (claim.exists() and claim.read_bytes() != text):
+    has_records = names.has_logs(folder) or names.has_results(folder)
+    if has_records or (claim.exists() and claim.read_bytes() != text):
         raise folders.taken(folder)
     return True
 

@@ -139,9 +139,9 @@ def claim(
         raise InputError(f"{folder}: cannot use this as a folder: {error.strerror}") from error
     if not (first or joined):
         raise taken(folder)
-    for name, content in beside.items():
-        publish(folder / name, content, sync=sync)
     try:
+        for name, content in beside.items():
+            publish(folder / name, content, sync=sync)
         yield
     except BaseException:
         left = (folder / name for name in _contents(folder) if name not in (mark.name, *beside))

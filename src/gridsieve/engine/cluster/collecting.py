@@ -26,11 +26,12 @@ from gridsieve.engine.cluster.holdings import (
     RUN,
     Holdings,
 )
-from gridsieve.engine.cluster.hosts import START_S, Hosts
+from gridsieve.engine.cluster.hosts import SILENCE_S, START_S, Hosts
 from gridsieve.engine.cluster.loop import Loop, each
+from gridsieve.engine.cluster.patient import PatientStore
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
 from gridsieve.engine.cluster.stores import shared_store
-from gridsieve.errors import InputError, SimulatorError
+from gridsieve.errors import InputError
 from gridsieve.gathering import quorum
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import read_segment
@@ -50,6 +51,10 @@ _COLLECTING = "collecting"  # the topic by which a host learns that another stil
 _LOOK_S = 0.1
 
 Note = Callable[[str], None]
+
+
+class _Empty(InputError):
+    """A store holds no run."""
 
 
 class Found(NamedTuple):
@@ -81,21 +86,19 @@ class Found(NamedTuple):
 
 
 @contextmanager
-def in_store(place: str, run: str) -> Iterator[Found]:
+def in_store(place: str, run: str, wait_s: float | None) -> Iterator[Found]:
     with closing(Loop()) as loop:
-        try:
-            found = Found.read(loop, shared_store(place), Ledger(), [SHARED])
-        except OSError as error:
-            raise SimulatorError(f"{place} cannot be used: {error}") from None
+        store = PatientStore(shared_store(place), place, wait_s or SILENCE_S)
+        found = Found.read(loop, store, Ledger(), [SHARED])
         if not found.ledger.entries:
-            raise InputError(f"{place}: this store holds no run")
+            raise _Empty(f"{place}: this store holds no run")
         if run not in ("", run_id(found.ledger.start.author).hex()):
             raise InputError(f"{place}: this store holds another run than the folder's")
         yield found
 
 
 @contextmanager
-def in_folders(places: Sequence[Path]) -> Iterator[Found | None]:
+def in_folders(places: Sequence[Path], note: Note) -> Iterator[Found | None]:
     """Hosts' folders, which have copies of other hosts' logs too. None: these have no such."""
     ledger = max(map(read_ledger, places), key=len)
     if not (ledger.entries and any((place / REGISTERS).exists() for place in places)):
@@ -103,6 +106,8 @@ def in_folders(places: Sequence[Path]) -> Iterator[Found | None]:
         return
     with ExitStack() as exits:
         disks = [exits.enter_context(closing(Holdings(place))) for place in places]
+        for flaw in filter(None, (disk.flaw for disk in disks)):
+            note(f"{flaw.filename} cannot be read, and is left out: {flaw.strerror}")
         store = Salvage([partial(disk.peek, ledger.start.author) for disk in disks])
         loop = exits.enter_context(closing(Loop()))
         yield Found.read(loop, store, ledger, [one.disk for one in disks])
@@ -146,10 +151,17 @@ def on_hosts(out: Path, hosts: Hosts, run: str, note: Note) -> Iterator[Found | 
         yield found if found.ledger.entries else None
 
 
-def run_of_host_0(hosts: Hosts, secret: bytes) -> str:
-    """Empty if it has none, or does not answer. No thread outlasts this."""
+def run_in_store(place: str, wait_s: float | None) -> str:
+    """Empty if it has none."""
+    with suppress(_Empty), in_store(place, "", wait_s) as found:
+        return run_id(found.ledger.start.author).hex()
+    return ""
 
-    async def ask() -> str:
+
+def run_of_host_0(hosts: Hosts, secret: bytes) -> str | None:
+    """Empty if it has none, and None if it does not answer. No thread outlasts this."""
+
+    async def ask() -> str | None:
         contacts = Contacts(hosts, secret, Ledger())
         deadline = time.monotonic() + (hosts.wait_s or START_S)
         with closing(contacts.calls):
@@ -157,7 +169,7 @@ def run_of_host_0(hosts: Hosts, secret: bytes) -> str:
                 with suppress(OSError):
                     return (await contacts.call(0, Call(RUN, b""))).decode()
                 await asyncio.sleep(_LOOK_S)
-        return ""
+        return None
 
     return asyncio.run(ask())
 

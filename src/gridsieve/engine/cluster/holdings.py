@@ -30,9 +30,12 @@ class Holdings:
     def __init__(self, folder: Path, disk: SqliteDisk | None = None) -> None:
         """A host that is in the run gives its ``disk``."""
         self._folder, self._spool, self._disk = folder, FolderSpool(folder / SPOOL), disk
+        self.flaw: OSError | None = None  # of its database, of which other hosts have copies
         if disk is None and (folder / REGISTERS).is_file():
-            with suppress(OSError):  # it is damaged, and other hosts have copies
+            try:
                 self._disk = SqliteDisk(folder / REGISTERS, read_only=True)
+            except OSError as error:
+                self.flaw = error
 
     @property
     def disk(self) -> str:

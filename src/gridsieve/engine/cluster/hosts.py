@@ -97,10 +97,10 @@ class Hosts:
         begun = names.has_logs(out) or (out / "run.json").exists()
         return self.is_guest or (begun and len(self.names) > 1)
 
-    def may_use(self, out: Path, own: Container[str]) -> bool:
+    def may_use(self, out: Path, own: Container[str], resumes: bool = False) -> bool:
         """Whether ``out`` holds only other hosts' parts, and what a start that failed has left."""
         held = os.listdir(out) if out.is_dir() else []
-        return len(self.names) > 1 and all(
+        return (resumes or len(self.names) > 1) and all(
             name in own or name.startswith(DRAFT) or _GUEST_FOLDER.fullmatch(name) for name in held
         )
 

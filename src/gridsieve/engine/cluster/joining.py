@@ -184,7 +184,7 @@ class Joining:
                 f"the run in {self.place} has {other}. To go on with it, give {remedy}. "
                 "A new run needs a place of its own"
             )
-        is_unasked = not (self.hosts.is_guest or self.remembered or self.resumes or self._is_in_it)
+        is_unasked = not (self.remembered or self.resumes or self._is_in_it or self._is_called)
         if is_unasked and self.hosts.store and (member.ledger.verdict or self.hosts.is_alone):
             raise InputError(
                 f"{self.place} holds a run already. To go on with it, or to print its verdict, "

@@ -47,10 +47,17 @@ def find(out: Path, hosts: Hosts, run: str = "") -> Path | None:
     if not hosts.is_guest:
         return hosts.folder(out)
     for folder in _newest_first(out, hosts):
-        label = Label.read(folder)
-        if run_in(folder) == run if run else label and label.out.is_named_by(Out.of(out)):
+        if run_in(folder) == run if run else _is_of(out, folder):
             return folder
     return None
+
+
+def _is_of(out: Path, part: Path) -> bool:
+    """Also once ``out`` has been moved, with the part or host 0's records in it."""
+    if (label := Label.read(part)) is None:
+        return False
+    is_named = label.out.is_named_by(Out.of(out))
+    return is_named or part.parent == out or run_in(out) == run_in(part) != ""
 
 
 def has_left(run: str, origin: Path, out: Path, hosts: Hosts) -> bool:
@@ -71,7 +78,7 @@ def folder_on(part: Path | None) -> int | None:
 
 
 @contextmanager
-def holding(out: Path, hosts: Hosts, run_of_host_0: Callable[[], str]) -> Iterator[Path]:
+def holding(out: Path, hosts: Hosts, run_of_host_0: Callable[[], str | None]) -> Iterator[Path]:
     """Find or make the part, and hold it. That of another run is set aside, and never removed.
 
     If another host has stood in for host 0, that may yet come for the verdict and the logs.

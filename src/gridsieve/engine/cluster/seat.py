@@ -43,7 +43,9 @@ CONTROLLERS_PER_CORE = 60  # that keep to real time while all are attacked: docs
 # Hosts over which --spread deals an island, if the numbers work out. A host runs a monitor for
 # each owner in its crew, so crews are smaller if all hosts own islands: see journal/helpers.md.
 CREW, CREW_OF_OWNERS = 8, 4
-_REFUSAL = "refusal"  # the topic of a note that ends the start on all hosts
+# The topics of two notes, of which a ledger gets only one: the start has ended on all hosts, or
+# rounds may have run.
+_REFUSAL, _UNDER_WAY = "refusal", "under way"
 _RUNNING = "running"  # the topic by which a host without rounds asks whether another has any
 _THINNING_S = 2.0
 _LOOK_S, _TICK_S = 0.05, 0.25
@@ -81,7 +83,7 @@ class Seat:
         self.loop = Loop()
         self.makes_folder = not hosts.is_guest  # another host does only once it has stood by
         self.is_leaving = False
-        self.has_run = False  # a round
+        self._may_run = False  # rounds
         self.hindrance = ""  # why nothing has been confirmed for a whole wait
         self._idle_s = 0.0  # since it last had a round to run
         self.given_out, self._scenario = out, scenario
@@ -114,8 +116,10 @@ class Seat:
         return self._ledger.verdict is not None
 
     @property
-    def is_refused(self) -> bool:
-        """Whether any host has ended the start in which this one took part."""
+    def is_void(self) -> bool:
+        """Whether this host took part in a start of which no round has run anywhere, or will."""
+        if self.alone:
+            return not self._may_run
         return _REFUSAL in self._ledger.notes and self._is_founder()
 
     @property
@@ -205,12 +209,22 @@ class Seat:
                 raise InputError(f"{self.hosts.label(index)}: {note.payload.decode()}")
 
     def refuse(self, error: InputError) -> None:
-        """Before it leaves. If this host was to begin the run, no host does."""
-        if not (self.alone or self.has_run or self.is_refused) and self._is_founder():
-            why = str(error).encode(errors="replace")
+        """Before it leaves. If no host has been let run a round yet, none is."""
+        if not self.alone and self._is_founder():
             with suppress(OSError):
-                self.note(_REFUSAL, lambda now: None if _REFUSAL in now.notes else why)
-                self.loop.run(self._parting.announce())
+                if self._decide_start(_REFUSAL, str(error).encode(errors="replace")):
+                    self.loop.run(self._parting.announce())
+
+    def may_run(self) -> bool:
+        """Before a cell's first round. If it may, no host can refuse the start any more."""
+        self._may_run = self.alone or self._decide_start(_UNDER_WAY, b"") or not self._is_founder()
+        return self._may_run
+
+    def _decide_start(self, topic: str, why: bytes) -> bool:
+        """Whether the ledger has this of the two notes."""
+        if not self._ledger.notes.keys() & (both := {_REFUSAL, _UNDER_WAY}):
+            self.note(topic, lambda now: None if now.notes.keys() & both else why)
+        return topic in self._ledger.notes
 
     def stand_by(self) -> int | None:
         """After the verdict. Returns the host that has made the folder. None: this one is to."""
@@ -252,9 +266,7 @@ class Seat:
         return {number: (one.epoch, one.owner) for number, one in islands if one.owner}
 
     def cut(self, payload: bytes, reports: Iterable[Report] = ()) -> int:
-        told = list(reports)
-        self.has_run = self.has_run or any(one.rounds for one in told)
-        return self._on_loop(self.member.log.cut, payload, told)
+        return self._on_loop(self.member.log.cut, payload, list(reports))
 
     def has_room(self) -> bool:
         return self._on_loop(self.member.log.has_room)

@@ -137,6 +137,7 @@ class Cell(PartThread):
             start.keys = configs.public_keys()
             startup.warm_up(host.rig.usual_s or crew.round_trip_s())
         self._until(crew.is_ready, self._check_start)
+        self._until(partial(self._insist, self._seat.may_run), self._check_start)
         self._announce()
         checkpoint = self._send(recorder.cut(first)[0], "running")
         self._until(lambda: self._seat.synced > checkpoint, self._check_start)

@@ -60,4 +60,5 @@ def failure(name: str, error: BaseException) -> Failed:
     text = str(error)
     if not isinstance(error, InputError | SimulatorError):
         text = f"{name} failed: {error!r}\n{''.join(traceback.format_exception(error))}"
-    return Failed(0, text.encode(errors="replace").decode(), isinstance(error, MachineError))
+    is_the_machines = isinstance(error, MachineError | OSError)  # the node has wrapped a plug-in's
+    return Failed(0, text.encode(errors="replace").decode(), is_the_machines)
