@@ -232,7 +232,7 @@ def test_gather_saves_no_verdict_from_a_store_that_fails(start, write, patched):
         "from gridsieve.ledger.folder import FolderStore as S\n"
         "get = S.get\n"
         "async def fails(self, name):\n"
-        "    if name.series != 'ledger' and name.number == 1:\n"
+        "    if name.series != 'ledger':\n"
         "        raise OSError(116, 'Stale file handle')\n"
         "    return await get(self, name)\n"
         "S.get = fails\n"
