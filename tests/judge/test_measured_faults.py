@@ -273,7 +273,7 @@ def test_a_new_epoch_says_which_stores_are_damaged(run):
     data = bytearray(run.store("isle/6").read_bytes())
     data[8230] ^= 1
     scenario = read_resolved(run.path / "scenario.toml")
-    state = IslandState(0, scenario.islands[0])
+    state = IslandState(0)
     state.replace(6, bytes(data))
     state.replace(7, run.store("isle/7").read_bytes())
     seen = restoring.found(scenario, [state], 100)

@@ -10,7 +10,6 @@ from gridsieve.engine.node.cut_out import CutOut
 from gridsieve.errors import InputError
 from gridsieve.plant import Plant
 from gridsieve.plant.protection import DISCONNECT
-from gridsieve.records import raw
 from gridsieve.tools import summary
 from gridsieve.tools.explain import explain
 from gridsieve.tools.export import export
@@ -98,10 +97,8 @@ def test_a_command_from_before_a_reinstatement_does_nothing_and_a_trip_outlasts_
     for round, generation, is_off in ((8, 0, True), (10, 0, False), (12, 0, False), (13, 11, True)):
         plant.setpoints[0] = DISCONNECT - generation
         assert plant.step(round) and (plant.share[0] == 0) == is_off and plant.followed[0] == 1
-    row, again = raw.plant_row(13, plant), Plant(built, island)
-    names = "setpoint", "voltage", "sensed_voltage", "sensed_share"
-    columns = [raw.plant_column(row, name, island.size) for name in names]
-    again.resume(*columns, raw.plant_equipment(row, island))
+    again = Plant(built, island)
+    again.restore(13, plant.save())
     assert again.step(50) and again.share[0] == 0 and again.share[1] > 0.4
 
 

@@ -8,7 +8,6 @@ from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.plant import Plant
 from gridsieve.plant.draws import true_ohms
-from gridsieve.records import raw
 from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Bus, Line
 
@@ -108,15 +107,13 @@ def test_a_load_that_a_relay_sheds_may_be_too_large_for_the_island(tmp_path):
     assert by_round(done, "equipment", "shed")["i/x"].tolist() == [0] * 3 + [1] * 17
 
 
-def test_a_plant_carries_on_from_the_charge_and_the_relays_of_its_last_row():
+def test_a_plant_carries_on_from_the_charge_and_the_relays_that_were_saved():
     built = site({"capacity_kwh": 40, "load_kw": 10}, x=SHED | {"load_kw": 500})
     (island,) = built.islands
     first, second = Plant(built, island), Plant(built, island)
     for round in range(20):
         first.step(round)
-    row, names = raw.plant_row(19, first), ("setpoint", "voltage", "sensed_voltage", "sensed_share")
-    columns = [raw.plant_column(row, name, island.size) for name in names]
-    second.resume(*columns, raw.plant_equipment(row, island))
+    second.restore(19, first.save())
     assert first.step(20) and second.step(90)
     assert list(second.equipment) == pytest.approx(list(first.equipment), nan_ok=True)
     assert second.equipment[0] < 0.49 and second.equipment[7] == 1

@@ -139,15 +139,10 @@ def test_an_injected_event_acts_as_one_in_the_file():
             assert list(getattr(filed, buffer)) == list(getattr(injected, buffer))
 
 
-def test_a_plant_resumes_at_a_later_round_from_one_row():
+def test_a_restored_plant_may_go_on_at_a_later_round():
     first, second = plant_of(night(60), EVENTS), plant_of(night(60), EVENTS)
     settle(first, [1.02, 1.03], rounds=15)
-    second.resume(
-        list(first.followed),
-        list(first.voltage),
-        list(first.sensed_voltage),
-        list(first.sensed_share),
-    )
+    second.restore(14, first.save())
     for round in range(15, 31):
         first.step(round)
     second.step(30)
@@ -163,8 +158,7 @@ def test_a_resumed_plant_keeps_a_voltage_that_nothing_draws_down():
     first.setpoints[0] = first.setpoints[1] = 1.0
     for round in range(15, 30):
         first.step(round)
-    rows = first.followed, first.voltage, first.sensed_voltage, first.sensed_share
-    second.resume(*map(list, rows))
+    second.restore(29, first.save())
     second.step(30)
     assert list(second.voltage) == pytest.approx([1.04, 1.04])
 

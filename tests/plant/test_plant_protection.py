@@ -9,7 +9,6 @@ import gridsieve
 from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.plant import Plant
-from gridsieve.records import raw
 from gridsieve.scenario import to_dict
 from gridsieve.tools import check, summary
 
@@ -174,10 +173,7 @@ def test_a_plant_carries_on_from_the_relays_of_its_last_row(last):
     first, second = Plant(built, island), Plant(built, island)
     for round in range(last + 1):
         first.step(round)
-    row = raw.plant_row(last, first)
-    names = "setpoint", "voltage", "sensed_voltage", "sensed_share"
-    columns = [raw.plant_column(row, name, island.size) for name in names]
-    second.resume(*columns, raw.plant_equipment(row, island))
+    second.restore(last, first.save())
     for round in range(last + 1, 70):
         assert first.step(round) and second.step(round)
         for part in ("protection", "equipment", "bus_voltage"):

@@ -7,7 +7,6 @@ import gridsieve
 from gridsieve import check
 from gridsieve.errors import InputError
 from gridsieve.plant import Plant
-from gridsieve.records import raw
 from tests.plant.plant_wrapped import Wrapped
 from tests.plant.test_plant_equipment import SHED, by_round, run, site
 
@@ -177,14 +176,11 @@ def test_a_limit_that_moves_at_a_distance_widens_no_tolerance(tmp_path):
 def test_a_new_plant_goes_on_with_a_limit_that_had_given_way():
     genset = {"ramp_kw_per_s": 10}
     built = grid(a=genset, b=BACKUP, c=genset, events=[load(5, 2)])
-    (island,), columns = built.islands, ("setpoint", "voltage", "sensed_voltage", "sensed_share")
+    (island,) = built.islands
     old, new = Plant(built, island), Plant(built, island)
     for round in range(30):
         old.step(round)
-    row = raw.plant_row(29, old)
-    new.resume(
-        *(raw.plant_column(row, one, 3) for one in columns), raw.plant_equipment(row, island)
-    )
+    new.restore(29, old.save())
     for round in range(30, 40):
         assert old.step(round) and new.step(round)
         assert list(new.share) == pytest.approx(list(old.share), abs=1e-6) and new.share[1] > 0.1

@@ -21,7 +21,7 @@ class Commands:
     """The setpoints that an attack has moved, so that the controller can read back its own."""
 
     def __init__(self) -> None:
-        self._recent: deque[Command] = deque(maxlen=OLDEST_SAMPLE_ROUNDS)  # the newest first
+        self._recent: deque[tuple[float, float, Pair]] = deque(maxlen=OLDEST_SAMPLE_ROUNDS)
         self._under_way = False
 
     def give(self, asked: float, move: float, errors: Pair = (0.0, 0.0)) -> float:
@@ -30,15 +30,15 @@ class Commands:
         return given
 
     def add(self, command: Command) -> None:
-        self._recent.appendleft(command)
+        self._recent.appendleft((command.given, command.asked, command.errors))
         self._under_way = True
 
     def behind(self, sample: Sample) -> Command:
         """The one that the converter followed in this sample."""
-        for command in self._recent:
-            if command.given == sample.setpoint:
-                self._under_way = command.given != command.asked
-                return command
+        for given, asked, errors in self._recent:  # the newest first
+            if given == sample.setpoint:
+                self._under_way = given != asked
+                return Command(given, asked, errors)
         self._under_way = False
         return Command(sample.setpoint, sample.setpoint, (0.0, 0.0))
 

@@ -23,6 +23,7 @@ class BreakerLie(Attack):
     breakers are open, or ``flap`` between the two."""
 
     variants: ClassVar[Variants] = {"claim": ("hide", "feign", "flap")}
+    UNSAVED: ClassVar[tuple[str, ...]] = ("signer",)  # of its controller's life
 
     def start(self) -> None:
         self.claim, self.signer = self.variant("claim"), Signer(self)

@@ -19,6 +19,8 @@ _OLD_ROUNDS: Final = 60  # for which `relay = "old"` holds readings back
 
 class Byzantine(Disguised):
     Options: ClassVar[type | None] = Strategy
+    # The gates, the readings under way and the second controller restart with the first.
+    UNSAVED: ClassVar[tuple[str, ...]] = ("strategy", "tactic", "gates", "relay", "slander")
 
     def start(self) -> None:
         self.strategy = strategy = self.choose_strategy()

@@ -3,7 +3,7 @@
 import struct
 from collections.abc import Callable, Sequence
 from math import inf, nan, nextafter
-from typing import Final, TypeVar
+from typing import ClassVar, Final, TypeVar
 
 from gridsieve.attacks.attack import Attack, below
 from gridsieve.attacks.disguise import bounded
@@ -26,6 +26,8 @@ class Garbage(Attack):
     What is made of the true message has estimates that are wrong in their last bit: a flipped bit
     or noise for records may leave every word of it true.
     """
+
+    UNSAVED: ClassVar[tuple[str, ...]] = ("makers",)
 
     def start(self) -> None:
         self.makers: list[Callable[[bytes], bytes]] = [

@@ -1,11 +1,10 @@
 """The attacks that do nothing to hide."""
 
-from collections import deque
 from typing import ClassVar
 
-from gridsieve.attacks.attack import Attack, Variants, copied, fit, uniform
+from gridsieve.attacks.attack import Attack, Variants, fit, uniform
 from gridsieve.control.message import JOINING, Message
-from gridsieve.control.wire.packet import Packet
+from gridsieve.control.wire.packet import Packet, decode_packet, encode_packet
 
 
 class FalseEstimates(Attack):
@@ -69,20 +68,26 @@ class Replay(Attack):
     def start(self) -> None:
         self.whole = self.options.get("plays") == "message"
         self.age = self.event.age or 1
-        self.tape: deque[Message] = deque()
+        self.tape: list[tuple[int, bytes]] = []  # a ring of rounds and messages
+        self.first = self.taped = 0  # how many it has dropped, and taken
 
     def watch(self, truth: Message) -> None:
         if self.round >= self.event.at - self.age and not truth.flags & JOINING:
-            self.tape.append(truth)
-        while len(self.tape) > 1 and self.tape[1].round <= self.round - self.age:
-            self.tape.popleft()
+            at = self.taped % (self.age + 2)
+            self.tape[at : at + 1] = [(truth.round, encode_packet(Packet(truth), self._spare))]
+            self.taped += 1
+        while self.first + 1 < self.taped and self.taken(1)[0] <= self.round - self.age:
+            self.first += 1
+
+    def taken(self, place: int) -> tuple[int, bytes]:
+        return self.tape[(self.first + place) % (self.age + 2)]
 
     def tamper(self, slot: int, packet: Packet) -> None:
         if not self.tape:
             return
-        now, old = packet.message, self.tape[0]
+        now, old = packet.message, decode_packet(self.taken(0)[1], self.site.grid).message
         if self.whole and (old.est_voltage, old.est_share) != (now.est_voltage, now.est_share):
-            packet.message = played = copied(old, self.site.grid)
+            packet.message = played = old
             played.serial, played.round, played.sensed_at = now.serial, now.round, now.sensed_at
             played.gate, played.gate_stamp = now.gate, now.gate_stamp
             fit(packet)

@@ -6,6 +6,7 @@ from gridsieve.attacks.attack import Pair
 from gridsieve.attacks.disguise import Disguised
 from gridsieve.attacks.readings import Signer
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.params import NEVER
 from gridsieve.control.wire.packet import Packet
 
 _VOLTAGE, _SHARE = 0.1, 1.0  # the lie at level 1, which is as far as it goes
@@ -32,7 +33,7 @@ class Probe(Disguised):
 
     def watch(self, truth: Message) -> None:
         for neighbor in self.controller.own.neighbors:
-            if neighbor.index in self.accomplices:
+            if neighbor.index in self.accomplices or neighbor.dated == NEVER:
                 continue
             if self.site.index in neighbor.message.quoted:
                 self.users.add(neighbor.index)

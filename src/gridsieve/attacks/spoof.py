@@ -34,6 +34,7 @@ class Spoof(Attack):
 
     Options: ClassVar[type | None] = Habits
     stage: ClassVar[int] = 3  # nearest to the converter
+    UNSAVED: ClassVar[tuple[str, ...]] = ("habits", "lines", "relay", "signer", "signed")
 
     def __init__(
         self, scenario: Scenario, island: Island, event: Event, controller: Controller
@@ -61,7 +62,8 @@ class Spoof(Attack):
 
     def sense(self, sample: Sample) -> Sample:
         errors = self.errors
-        if self.controller.sensors.round == NEVER and self.round > self.event.at:
+        has_restarted = self.controller.sensors.round == NEVER and self.round > self.event.at
+        if has_restarted and errors.round == NEVER:
             self._resume(sample)
         command = self.commands.behind(sample)
         errors.follow(command.errors, sample.round)
@@ -111,7 +113,7 @@ class Spoof(Attack):
         return errors[0] + self.site.make.droop * errors[1]
 
     def _resume(self, sample: Sample) -> None:
-        """The node has restarted, and its converter still has a setpoint of this attack's."""
+        """The node has crashed, and its converter still has a setpoint of this attack's."""
         errors = self._wanted(sample)
         self.commands.add(Command(sample.setpoint, sample.setpoint + self._shift(errors), errors))
         self.errors.rest_at(errors)

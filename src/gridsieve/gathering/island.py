@@ -174,7 +174,7 @@ class Pass(ABC):
         for (index, stream), (_, rounds, image) in self._images.items():
             yield index, stream, rounds, image
         if any(saved.is_whole for _, _, saved in self._saved):
-            state = IslandState(self.number, self._island)
+            state = IslandState(self.number)
             for _, key, saved in sorted(self._saved, key=lambda one: one[:2]):  # noqa: B007
                 state.add(saved)
             images = state.images()

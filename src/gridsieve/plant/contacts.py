@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, final
+from typing import TYPE_CHECKING, ClassVar, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 @final
 class Contacts:
     """A fault hits all of a node's contacts. They hold if ``stuck``, and read open if ``dead``."""
+
+    UNSAVED: ClassVar = ("_lines", "_faults")  # by the scenario
 
     def __init__(self, island: Island, f: int) -> None:
         self.opened = vec[i64]([0] * island.size)  # by node, as in a ``Sample``

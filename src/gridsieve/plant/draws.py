@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import math
 from hashlib import blake2b
-from typing import TYPE_CHECKING, Final, final
+from typing import TYPE_CHECKING, ClassVar, Final, final
 
 from librt.random import Random
+from mypy_extensions import i64
 
 from gridsieve.scenario import sheets
 
@@ -14,19 +15,34 @@ if TYPE_CHECKING:
     from gridsieve.scenario.model import Island, Scenario
 
 CUTOFF: Final = 4.0  # standard deviations
+_EPOCH: Final = 1 << 20  # draws with one seed, so that a restart need not repeat them all
 
 
 @final
 class Stream:
+    UNSAVED: ClassVar = ("_random",)  # which does not show its state
+
     def __init__(self, seed: int, island: str, purpose: str) -> None:
         digest = blake2b(f"{seed}/{island}/plant/{purpose}".encode(), digest_size=8).digest()
-        self._random = Random(int.from_bytes(digest, "little", signed=True))
+        self._seed = int.from_bytes(digest, "little", signed=True)
+        self._random = Random(self._seed)
+        self._drawn: i64 = 0
         self._spare = 0.0
         self._has_spare = False
 
     def uniform(self) -> float:
         """Between -1 and 1."""
-        return 2.0 * self._random.random() - 1.0
+        value = 2.0 * self._random.random() - 1.0
+        self._drawn += 1
+        if self._drawn & (_EPOCH - 1) == 0:
+            self.after_restoring()
+        return value
+
+    def after_restoring(self) -> None:
+        """Seed the generator for this epoch, and draw what has been drawn in that."""
+        self._random.seed(self._seed ^ int(self._drawn // _EPOCH))
+        for _ in range(self._drawn % _EPOCH):
+            self._random.random()
 
     def normal(self) -> float:
         """Standard normal, cut off at `CUTOFF`. Marsaglia's polar method gives two at a time."""

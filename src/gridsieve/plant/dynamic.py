@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 
 class DynamicModel(StaticModel):
-    """It starts at rest, and so again after its host was away, which outlasts any transient."""
+    """It starts at rest."""
 
     def __init__(self, scenario: Scenario, island: Island) -> None:
         super().__init__(scenario, island)

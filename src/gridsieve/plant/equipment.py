@@ -7,7 +7,7 @@ of them: each sees only that its converter is at a limit. journal/batteries.md h
 from __future__ import annotations
 
 from math import ceil, inf, nan
-from typing import TYPE_CHECKING, Final, final
+from typing import TYPE_CHECKING, ClassVar, Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -101,6 +101,8 @@ class Relay:
 @final
 class Equipment:
     """Call `prepare` before the model's step, and `follow` after it."""
+
+    UNSAVED: ClassVar = ("_sections", "_rewirings")  # worked out again
 
     def __init__(
         self, scenario: Scenario, island: Island, schedule: Schedule, tracks_power: bool = True
@@ -207,20 +209,6 @@ class Equipment:
             relay.watch(
                 state.voltage[at] if at < converters else state.bus_voltage[at - converters]
             )
-
-    def resume(self, row: list[float], share: list[float], voltage: list[float]) -> None:
-        """Carry on from an earlier plant's last ``row``. The relays' timers start again."""
-        self._last.resume(share, voltage)
-        for battery in self._batteries:
-            battery.soc = row[battery.slot]
-        for ramp in self._ramps:
-            ramp.follow(share[ramp.at], voltage[ramp.at])
-            ramp.before = ramp.ceiling
-        if self._reserves is not None:
-            for slot, at in enumerate(self._converters):
-                self._reserves.resume(at, row[self._slots + slot], row[2 * self._slots + slot])
-        for relay in self._relays:
-            relay.is_open = row[3 * self._slots + relay.slot] > 0.0
 
     def _limit_sources(self, rounds: float) -> None:
         """Each battery may give what would empty it within so many rounds."""

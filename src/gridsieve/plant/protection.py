@@ -92,13 +92,6 @@ class Protection:
             row[slot], row[count + slot] = current, float(relay.over)
             row[2 * count + slot] = relay.tripped
 
-    def resume(self, row: list[float]) -> None:
-        """Carry on from an earlier plant's last ``row``."""
-        count = len(self._relays)
-        for slot, relay in enumerate(self._relays):
-            relay.over = int(row[count + slot])
-            self._set(relay, row[2 * count + slot])
-
     def _set(self, relay: _Breaker, tripped: float) -> None:
         change = int(isnan(relay.tripped)) - int(isnan(tripped))
         relay.tripped = tripped

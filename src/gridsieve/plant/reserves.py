@@ -112,12 +112,6 @@ class Reserves:
         for one in self._holders:
             self._schedule.narrow(one.at, -inf, inf)
 
-    def resume(self, at: i64, floor: float, ceiling: float) -> None:
-        """With a converter's last limits. If they had not given way, the next round finds that."""
-        for one in self._holders:
-            if one.at == at:
-                one.yielded_floor, one.yielded_ceiling = floor, ceiling
-
     def hold_back(self, section: Section) -> None:
         holders = [one for one in self._holders if section.has(one.at)]
         if not holders:

@@ -42,13 +42,6 @@ class LastRound:
         for at in range(i64(len(self._own_loads))):
             self._own_loads[at] = 0.0 if isnan(state.own_loads[at]) else state.own_loads[at]
 
-    def resume(self, share: list[float], voltage: list[float]) -> None:
-        """From the nodes' values. Any other bus is taken to be at their mean."""
-        for at in range(len(self.voltage)):
-            self.voltage[at] = fsum(voltage) / float(len(voltage))
-        for at in range(len(self.share)):
-            self.voltage[at], self.share[at] = voltage[at], share[at]
-
     def sure(self, at: i64) -> float:
         """What a converter can be given next. It holds the voltage with half of its step."""
         return self.reach[at] - self._spared[at]

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from heapq import heappop, heappush
 from math import remainder
-from typing import TYPE_CHECKING, Final, final
+from typing import TYPE_CHECKING, ClassVar, Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -64,6 +64,8 @@ class SensorFault:
 class Bank:
     """All of an island's sensors of one kind."""
 
+    UNSAVED: ClassVar = ("_waiting", "_added", "_due")  # by the events
+
     def __init__(
         self, errors: list[float], noises: list[float], steps: list[float], stream: Stream
     ) -> None:
@@ -86,13 +88,8 @@ class Bank:
         self._added += 1
         self._due = 0
 
-    def recall(self, readings: list[float]) -> None:
-        """Take these for the last readings, which a stuck sensor will hold."""
-        for sensor, reading in enumerate(readings):
-            self.readings[sensor] = reading
-        self._has_read = True
-
-    def _switch(self, round: i64) -> None:
+    def advance(self, round: i64) -> None:
+        """Start and end the faults up to this round, however far ahead it is."""
         while self._waiting and self._waiting[0][0] <= round:
             fault = heappop(self._waiting)[2]
             if self._has_read:
@@ -106,7 +103,7 @@ class Bank:
     def read(self, round: i64, truth: vec[float]) -> None:
         readings, gain, stream = self.readings, self._gain, self._stream
         if round >= self._due:
-            self._switch(round)
+            self.advance(round)
         self._has_read = True
         # A broken sensor draws its healthy noise too, so that a fault moves nobody else's.
         for sensor in range(i64(len(readings))):

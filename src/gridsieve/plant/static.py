@@ -34,14 +34,6 @@ class StaticModel(Model):
     def apply(self, number: int, event: Event) -> None:
         self.schedule.apply(number, event)
 
-    def resume(self) -> None:
-        """Where several operating points are stable, the one that holds depends on the last."""
-        voltages = list(self.state.voltage)
-        for bus in range(i64(len(self.circuit.voltage))):
-            self.circuit.voltage[bus] = math.fsum(voltages) / len(voltages)
-        for index, voltage in enumerate(voltages):
-            self.circuit.voltage[self.state.buses[index]] = voltage
-
     def step(self, round: int) -> bool:
         state, circuit = self.state, self.circuit
         self.accept_setpoints()

@@ -19,7 +19,7 @@ a microohm needs no short step, and both of its stages solve one ``Mesh``.
 from __future__ import annotations
 
 from math import ceil, inf, sqrt
-from typing import Final, final
+from typing import ClassVar, Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -63,6 +63,8 @@ class Transient:
 
     It keeps each round's extremes in ``peaks`` and ``flow_peaks``, as ``State`` takes them.
     """
+
+    UNSAVED: ClassVar = ("_dynamics",)  # by the scenario
 
     def __init__(
         self, circuit: Circuit, dynamics: Dynamics, round_s: float, peaks: vec[float]

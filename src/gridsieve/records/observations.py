@@ -284,19 +284,27 @@ class Failed(Seen, frozen=True):
 
 
 class Snapshot(Seen, frozen=True):
-    """Of the user's own plant, after this round."""
+    """A checkpoint of an island's plant, after this round."""
 
     island: int
-    data: bytes | None  # None: it gave none this time
+    data: bytes
+
+
+class Stepped(Seen, frozen=True):
+    """What a plant would need in order to run this round again."""
+
+    island: int
+    data: bytes
 
 
 class Stored(Seen, frozen=True):
-    """A controller has written these pages of its store."""
+    """A controller has written these pages of its store, or its node's ``Memory`` has changed."""
 
     island: int
     place: int
     pages: dict[int, bytes]  # by number, each without the zeros at its end
     is_whole: bool = False  # it has opened the store, whose other pages are blank
+    memory: dict[str, bytes] = {}  # an empty value is gone, as are all others if it `is_whole`
 
 
 class Judged(Seen, frozen=True):
@@ -358,6 +366,7 @@ Observation = (
     | Contact
     | Failed
     | Snapshot
+    | Stepped
     | Stored
     | Judged
     | CpuSpent

@@ -166,18 +166,6 @@ def plant_buffers(plant: Any) -> list[Any]:
     return [*truth, *rest, plant.protection, plant.equipment]
 
 
-def plant_column(row: bytes, name: str, nodes: int) -> list[float]:
-    """One of ``PLANT_COLUMNS`` from a ``plant_row``."""
-    start = 8 * (1 + PLANT_COLUMNS.index(name) * nodes)
-    return list(Struct(f"<{nodes}d").unpack_from(row, start))
-
-
-def plant_equipment(row: bytes, island: Island) -> list[float]:
-    """What protection and equipment go on from: a ``plant_row``'s true shares, and its end."""
-    part = Struct(f"<{_equipment_size(island)}d")
-    return [*plant_column(row, "share", island.size), *part.unpack_from(row, len(row) - part.size)]
-
-
 def trace(round: i64, sender: i64, receiver: i64, event: i64, datagram: bytes) -> bytes:
     """A row of ``TRACE``."""
     row, hashed = BytesWriter(), _fingerprint(datagram)

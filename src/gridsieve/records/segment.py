@@ -13,7 +13,6 @@ from gridsieve.records.info import Pace, PublicKeys
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Observation, Prolonged
 from gridsieve.records.orders import End
-from gridsieve.system.rounds import NEVER
 
 PLANT: Final = -1
 _PER_SEAT: Final = 1 << 20  # streams
@@ -102,10 +101,10 @@ class Saved(Struct, omit_defaults=True):
     is_whole: bool = False
     pages: dict[int, Pages] = {}  # an empty page has become blank
     early: dict[int, Pages] = {}  # each store after its first commit, for a crash with an old disk
-    snapshot: bytes | None = None  # of the user's own plant
-    snapshot_round: int = NEVER  # of the newest, unless the plant has stopped giving them
+    memories: dict[int, dict[str, bytes]] = {}  # as in ``Stored``
+    snapshot: bytes | None = None  # the plant's newest checkpoint
+    inputs: list[bytes] = []  # of its rounds after that one, or after those of the last segment
     prolonged: list[Prolonged] = []  # all events that are still running late
-    rows: list[Rows] = []  # the plant's, in a checkpoint. Else the segment's own rows will do.
 
 
 class Host(Struct):

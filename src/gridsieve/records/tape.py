@@ -53,7 +53,7 @@ class Boot(Struct, tag=0, array_like=True):
 
 class PlantBoot(Struct, tag=1, array_like=True):
     last_row: int | None = None  # that its host's log had, if it goes on from there
-    snapshot: int | None = None  # the round of the user's own plant's
+    snapshot: int | None = None  # the round of the checkpoint from which it has run up to there
 
 
 class Order(Struct, tag=2, array_like=True):

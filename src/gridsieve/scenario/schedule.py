@@ -7,7 +7,7 @@ an event, and a later event an earlier one. A row that repeats the one before ch
 from __future__ import annotations
 
 from heapq import heappop, heappush
-from typing import TYPE_CHECKING, Final, final
+from typing import TYPE_CHECKING, ClassVar, Final, final
 
 from librt.strings import read_f64_le, read_i32_le
 from librt.vecs import vec
@@ -30,6 +30,8 @@ _MIN_KW: Final = 4
 @final
 class _Cursor:
     """A place in one series."""
+
+    UNSAVED: ClassVar = ("_rounds", "_values")  # the series
 
     def __init__(self, series: Series, buses: list[int]) -> None:
         self.drives: i64 = DRIVES.index(series.drives)
@@ -98,6 +100,8 @@ class Schedule:
 
     Buses are in the order of ``Island.bus_order``. Loads are in kW at nominal voltage.
     """
+
+    UNSAVED: ClassVar = ("_place", "_lines", "_events", "_edges", "_next_edge")  # by the scenario
 
     def __init__(self, scenario: Scenario, island: Island) -> None:
         buses, converters = island.bus_order, island.converters

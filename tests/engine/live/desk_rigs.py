@@ -125,7 +125,7 @@ class Cell:
 
     def __init__(self, seat, island, round, first, warm_up, states):
         self.logged, self.posted = [], []
-        (self.state,) = states or [IslandState(island, seat.fleet.model.islands[island])]
+        (self.state,) = states or [IslandState(island)]
         dispatching = seat.desk.dispatcher({island: self.state}, self.logged.append, first)
         self.dispatcher = seat.fleet.exits.enter_context(dispatching)
         self.clock = clock.SharedClock(descriptor := memory_file("clock", clock.SIZE), True)

@@ -2,7 +2,6 @@
 
 import random
 
-import numpy as np
 import pytest
 from live_rigs import part_of, scenario
 
@@ -17,10 +16,10 @@ from gridsieve.ledger.entries import Progress
 from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
 from gridsieve.records import raw, store
-from gridsieve.records.observations import ByKind, Prolonged, Snapshot, Stored, StoreFound
+from gridsieve.records.observations import ByKind, Prolonged, Snapshot, Stepped, Stored, StoreFound
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import pages_of
-from gridsieve.records.segment import PLANT, Rows, Start
+from gridsieve.records.segment import Start
 from gridsieve.system import folders
 
 MODEL = scenarios.loads(scenario(100_000))
@@ -33,12 +32,13 @@ def drive_in(folder):
     return Drive.real(folder, NODE, raw.island_folder(folder, 0) / "1", "run")
 
 
-def plant_row(round):
-    return np.full(raw.plant_size(ISLAND) // 8, round + 1.0).tobytes()
+def plant_before(first):
+    since = first - first % 40
+    return b"%d" % (since - 1) if since else None, [b"%d" % round for round in range(since, first)]
 
 
 class Epoch:
-    """One real store that is written at random, and a plant whose rows tell their round."""
+    """One real store that is written at random, and a plant whose records tell their round."""
 
     def __init__(self, folder, duty=None, before=None, hosts=1):
         self.duty = duty = duty or Duty(0, None, False, [], [], False)
@@ -55,14 +55,10 @@ class Epoch:
         self.writer.on_write = lambda round, pages: self.recorder.add(Stored(round, 0, 1, pages))
         self.recorder.add(Stored(0, 0, 1, pages_of(self.drive.file.read()), True))
         self.images = {first: store.trim(self.drive.file.read())}  # before each round
-        self.segments, self.spans, self.read, self._rows = [], [], 0, []
+        self.segments, self.spans, self.read = [], [], 0
         self.cut(first)
 
-    def take_rows(self):
-        rows, self._rows = self._rows, []
-        return rows
-
-    take_notes = take_tapes = list
+    take_rows = take_notes = take_tapes = list
 
     def run(self, segments, writes=0.2):
         for _ in range(segments):
@@ -73,7 +69,9 @@ class Epoch:
                     self.writer.launch(round)
                     while not self.writer.poll(round):
                         pass
-                self._rows.append(Rows(0, PLANT, round, plant_row(round)))
+                self.recorder.add(Stepped(round, 0, b"%d" % round))
+                if round % 40 == 39:
+                    self.recorder.add(Snapshot(round, 0, b"%d" % round))
                 self.images[round + 1] = store.trim(self.drive.file.read())
             self.round += 25
             self.cut(self.round - AHEAD)
@@ -104,7 +102,7 @@ def test_after_any_segment_the_stores_and_the_plant_are_as_of_its_last_round(tmp
         first = new.restored.first
         assert first == span.rounds.stop
         assert new.images[first] == old.images[first] and not new.writer.found.damaged
-        assert new.restored.left_off[0].rows == [Rows(0, PLANT, first - 1, plant_row(first - 1))]
+        assert (new.state.snapshot, new.state.inputs) == plant_before(first)
         new.drive.close()
 
 
@@ -113,7 +111,7 @@ def test_a_takeover_that_is_taken_over_at_once_loses_nothing(tmp_path):
     third = old.taken_over(tmp_path / "b").run(1).taken_over(tmp_path / "c", segment=0)
     first = old.round - AHEAD
     assert third.images == {first: old.images[first]}
-    assert [rows.first_round for rows in third.restored.left_off[0].rows] == [first - 1]
+    assert (third.state.snapshot, third.state.inputs) == plant_before(first)
     (found,) = ByKind(third.restored.found)[StoreFound]
     assert (found.node, found.setpoint) == (NODE, store.parse(old.images[first]).setpoint)
 
@@ -157,12 +155,18 @@ def test_a_crash_leaves_the_same_store_on_the_host_that_took_over(tmp_path, disk
     assert len(left) == 1 and store.parse(*left).setpoint is not None
 
 
-def test_a_users_plant_goes_on_from_its_last_snapshot_that_counts(tmp_path):
+def test_a_nodes_memory_is_that_of_the_last_round_that_counts_and_ends_with_a_crash(tmp_path):
     old = Epoch(tmp_path / "old")
-    old.recorder.add(*(Snapshot(round, 0, b"%d" % round) for round in (9, 14, 45)))
-    left_off = old.run(2).taken_over(tmp_path / "new").restored.left_off[0]
-    assert (left_off.snapshot, left_off.snapshot_round) == (b"14", 14)
-    assert [rows.first_round for rows in left_off.rows] == list(range(14, 50 - AHEAD))
+    for round, memory in (
+        (9, {"a": b"9", "b": b"9"}),
+        (14, {"a": b"14", "b": b""}),
+        (45, {"a": b"4"}),
+    ):
+        old.recorder.add(Stored(round, 0, 2, {}, memory=memory))
+    old.recorder.add(Stored(70, 0, 2, {}, True))
+    old.run(4)
+    held = [old.taken_over(tmp_path / "new", at).state.memories[2] for at in (2, 3, 4)]
+    assert held == [{"a": b"14"}, {"a": b"4"}, {}]
 
 
 def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):

@@ -126,7 +126,7 @@ class Cell(PartThread):
         startup = Startup(part, first, exits, self._check_start, host.progress.note)
         self._until(crew.has_ports, self._check_start)
         ports = [startup.ports, *crew.ports()]
-        configs = Configs(part, ports, restored.left_off)
+        configs = Configs(part, ports, restored.states if first else None)
         early = self._dispatcher.brief(configs)
         crew.spawn(ports)
         with self._seat.starting_plug_ins():

@@ -20,15 +20,17 @@ from gridsieve.engine.live.orders import Amendment, Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.monitor_worker import LinkEndConfig, MonitorConfig
-from gridsieve.engine.live.processes.plant_worker import LeftOff, PlantConfig
+from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.engine.live.processes.worker import Address, Hold, LinkConfig
 from gridsieve.engine.live.shifts import CROWD, deal_cores, deal_shifts
 from gridsieve.engine.node import outfit
+from gridsieve.engine.node.kept_plant import LeftOff
 from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
 from gridsieve.records.observations import Turn
+from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import PLANT
 from gridsieve.runfolder import key_seed
 from gridsieve.scenario.model import Event, Scenario
@@ -38,21 +40,21 @@ Config = ControllerConfig | PlantConfig | MonitorConfig
 
 
 class Configs:
-    """``left_off`` is for a cell that goes on: by island, where its plant had got to."""
+    """``earlier`` is for a cell that goes on: by island, where it had got to."""
 
     def __init__(
-        self, part: Part, ports: list[list[int]], left_off: dict[int, LeftOff] | None
+        self, part: Part, ports: list[list[int]], earlier: dict[int, IslandState] | None
     ) -> None:
         self._part = part
         self._layout = part.layout
         self._ports = ports
-        self._left_off = left_off or {}
+        self._earlier = earlier or {}
         self._islands = part.split.scenarios
         self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
         self._holds = self._make_holds() if part.waits else {}
-        in_turns = left_off is not None and not part.waits
+        in_turns = earlier is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
         self.key_seed, warm_up = part.key(key_seed.PURPOSE), part.key("warm-up keys")
@@ -179,13 +181,24 @@ class Configs:
             areas=spool.add_node(one.worker, one.island, one.place),
             tape=spool.add_tape(one.worker, one.island, one.place),
             receipts=spool.add_receipts(one.worker),
+            memory=self._memory(one),
         )
+
+    def _memory(self, one: Placement) -> dict[str, bytes] | None:
+        state = self._earlier.get(one.island)
+        recalled = {} if state is None else dict(state.memories[one.place])
+        return recalled if self._part.can_go_on else None
 
     def _plant(self, plant: PlantProcess, spool: Spool) -> PlantConfig:
         served, islands = self._layout.served_by(plant), self._part.scenario.islands
         return PlantConfig(
             parts={number: self._islands[number] for number in plant.islands},
-            left_off={n: left for n, left in self._left_off.items() if n in plant.islands},
+            left_off={
+                number: LeftOff(state.snapshot, state.inputs)
+                for number, state in self._earlier.items()
+                if number in plant.islands and (state.snapshot or state.inputs)
+            },
+            can_go_on=self._part.can_go_on,
             hold=self._holds.get(served[0].plant),
             monitor=self._layout.monitors[plant.host],
             phase=plant.phase,

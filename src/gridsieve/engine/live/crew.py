@@ -232,8 +232,9 @@ class Crew:
 def _stores(part: Part, seat: int, states: dict[int, IslandState]) -> Iterator[Saved]:
     for number, state in states.items():
         whole, placed = state.whole(), part.layout.controllers[number]
-        pages, early = (
-            {place: own for place, own in stores.items() if placed[place].host == seat}
-            for stores in (whole.pages, whole.early)
-        )
-        yield Saved(number, True, pages, early)
+        own = {at for at, one in enumerate(placed) if one.host == seat}
+        saved = Saved(number, True)
+        saved.pages = {place: whole.pages[place] for place in own & whole.pages.keys()}
+        saved.early = {place: whole.early[place] for place in own & whole.early.keys()}
+        saved.memories = {place: whole.memories[place] for place in own & whole.memories.keys()}
+        yield saved

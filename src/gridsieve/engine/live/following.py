@@ -104,7 +104,7 @@ class Logs:
 
     def stores(self, island: int) -> dict[int, bytes]:
         """Its controllers' stores after the last round that counts, by place."""
-        state = IslandState(island, self._scenario.islands[island])
+        state = IslandState(island)
         for span in self.spans(island)[-1:]:
             numbers = range(span.reached.checkpoint, span.end)
             for payload in self._seat.logs.payloads(span.writer, numbers):

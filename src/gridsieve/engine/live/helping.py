@@ -75,16 +75,14 @@ class Share(PartThread):
             return
         start = Start(engine="live", first_round=first, epochs=charter.epochs)
         self._recorder, self._rounds = Recorder(part, {}, first, start), first
-        states = {
-            number: IslandState(number, part.scenario.islands[number]) for number in part.islands
-        }
+        states = {number: IslandState(number) for number in part.islands}
         for saved in self._stores:
             states[saved.island].add(saved)
         restoring.put_back(part.folder, part.scenario, states.values())
         if first:
             self._recorder.add(*restoring.found(part.scenario, states.values(), first))
         try:
-            self._run_rounds(exits)
+            self._run_rounds(states, exits)
         except MachineError:
             raise
         except SimulatorError as error:  # of the run, which would fail on any machine
@@ -92,12 +90,12 @@ class Share(PartThread):
             host.desk.stop("interrupted", text, self._rounds)
             self._deliver(self._recorder.close(self._rounds, "interrupted"), is_last=True)
 
-    def _run_rounds(self, exits: ExitStack) -> None:
+    def _run_rounds(self, states: dict[int, IslandState], exits: ExitStack) -> None:
         host, part, recorder, first = self._host, self._part, self._recorder, self.charter.first
         startup = Startup(part, first, exits, self._check, host.progress.note)
         self._ports = startup.ports
         self._until(lambda: bool(self._all_ports))
-        configs = Configs(part, self._all_ports, {} if first else None)
+        configs = Configs(part, self._all_ports, states if first else None)
         early = self._new_orders()
         with host.seat.starting_plug_ins():
             group = startup.spawn(configs, [configs.order(*order) for order in early])

@@ -75,4 +75,5 @@ class Host:
             first_port=seat.first_port,
             wait_s=seat.wait_s,
             cell=f"island {islands[0]} epoch {epochs[islands[0]]}",
+            can_go_on=self.is_replaceable,
         )

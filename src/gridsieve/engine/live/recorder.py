@@ -11,12 +11,11 @@ from gridsieve.records.observations import (
     Judged,
     Observation,
     Prolonged,
-    Snapshot,
     Stored,
 )
 from gridsieve.records.rounding import plant_sizes
-from gridsieve.records.saved import IslandState
-from gridsieve.records.segment import PLANT, Ending, Segment, SegmentKey, Start
+from gridsieve.records.saved import Change, IslandState
+from gridsieve.records.segment import Ending, Segment, SegmentKey, Start
 from gridsieve.records.superseded import superseded
 from gridsieve.runfolder.sizes import taped_rounds
 from gridsieve.system.workers import trim_memory
@@ -56,7 +55,7 @@ class Recorder:
             for item in items:
                 if isinstance(item, Stored) and not self._states:
                     self._stored.append(item)
-                elif isinstance(item, Stored | Snapshot):
+                elif isinstance(item, Change):
                     self._states[item.island].expect(item)
                 elif isinstance(item, Prolonged):
                     self._states[item.island].prolonged[item.event] = item
@@ -122,9 +121,6 @@ class Recorder:
         return self.cut(rounds)[0]
 
     def _save(self, segment: Segment, rounds: int, is_checkpoint: bool) -> None:
-        for rows in segment.rows:
-            if rows.node == PLANT:
-                self._states[rows.island].add_rows(rows)
         for state in self._states.values():
             changes = state.advance(rounds)
             segment.saved.append(state.whole() if is_checkpoint else changes)

@@ -5,18 +5,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-
-from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.engine.node.drive import paths_of
 from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
 from gridsieve.ledger.store import Damaged
-from gridsieve.records import log, raw, rounding, store
+from gridsieve.records import log, raw, store
 from gridsieve.records.observations import DiskFound, Observation, StoreFound
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import IslandState
-from gridsieve.records.segment import PLANT
 from gridsieve.runfolder.manifest import with_folders
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
@@ -28,7 +24,6 @@ class Restored(NamedTuple):
     first: int  # the round in which the islands go on
     states: dict[int, IslandState]
     found: list[Observation]  # what the stores hold
-    left_off: dict[int, LeftOff] | None  # none at the run's start
 
 
 class Unrestorable(Exception):
@@ -44,17 +39,13 @@ def restore(
 ) -> Restored:
     """They go on from their last confirmed round, with the stores of that round in ``folder``."""
     bases = {number: duty.base for number, duty in duties.items() if duty.base}
-    states = {number: IslandState(number, scenario.islands[number]) for number in duties}
+    states = {number: IslandState(number) for number in duties}
     _read(states, bases, payloads)
     first = max((base.rounds.stop for base in bases.values()), default=0)
-    for state in states.values():
-        state.go_on_from(first)
     put_back(folder, scenario, states.values())
     if not first:
-        return Restored(first, states, [], None)
-    left_off = {number: _left_off(scenario, state, first) for number, state in states.items()}
-    with_rows = {number: one for number, one in left_off.items() if one.rows}
-    return Restored(first, states, [*found(scenario, states.values(), first)], with_rows)
+        return Restored(first, states, [])
+    return Restored(first, states, [*found(scenario, states.values(), first)])
 
 
 def put_back(folder: Path, scenario: Scenario, states: Iterable[IslandState]) -> None:
@@ -100,15 +91,3 @@ def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payl
             for saved in segment.saved:
                 if saved.island in islands:
                     states[saved.island].add(saved)
-            for rows in segment.rows:
-                if rows.node == PLANT:
-                    states[rows.island].add_rows(rows)
-
-
-def _left_off(scenario: Scenario, state: IslandState, first: int) -> LeftOff:
-    """From the rows as they are recorded, which is all that a replay has."""
-    rows = state.plant_rows(first)
-    if state.number in rounding.plant_sizes(scenario):
-        for row in rows:
-            row.data = rounding.rounded(np.frombuffer(row.data)).tobytes()
-    return LeftOff(rows, state.snapshot, state.snapshot_round)

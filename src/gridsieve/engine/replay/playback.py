@@ -71,7 +71,7 @@ class Playback(Stage):
     def end_plant(self) -> None:
         if self.plant.has_begun:
             self.enter_plant(self.round, True)
-            self.plant.plant.end()
+            self.plant.kept.plant.end()
 
     def close(self) -> None:
         super().close()

@@ -15,16 +15,15 @@ import numpy as np
 from gridsieve.commission import keying
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import Frame
-from gridsieve.engine.live.processes.plant_worker import LeftOff
+from gridsieve.engine.node.kept_plant import KeptPlant, LeftOff
+from gridsieve.engine.node.memory import Memory
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ReplayWriter
 from gridsieve.engine.replay.stage import Stage
 from gridsieve.engine.replay.trace import Trace
 from gridsieve.engine.virtual.world import Station
 from gridsieve.firmware import program
-from gridsieve.plant.grid import Plant
-from gridsieve.plugins.plants import CustomModel
-from gridsieve.records import opcodes, rounding, store, tape
+from gridsieve.records import opcodes, store, tape
 from gridsieve.records.raw import ROW_SIZE, Notes, first_round, plant_row
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.runfolder.tapes import Start
@@ -85,18 +84,16 @@ class Player(ABC):
 
 
 class PlantPlayer(Player):
-    plant: Plant  # from its first item on
+    kept: KeptPlant  # from its first item on
 
     def __init__(self, island: Stage) -> None:
         super().__init__(island, PLANT)
         self.nodes: list[NodePlayer] = []
         self.samples: dict[int, list[Sample]] = {}  # by round and node
         self.has_begun = False
-        self._model: CustomModel | None = None
-        self._left_off: LeftOff | None = None  # until its first round after a rejoin
         self._boots = [one for one in island.survey.plant_boots if one.last_row is not None]
-        self._logged: dict[int, bytes] = {}  # the rows that those go on from
-        self._snapshots: dict[int, bytes | None] = {}
+        self._inputs: dict[int, bytes] = {}  # by round: what those go on from
+        self._checkpoints: dict[int, bytes | None] = {}
 
     def forget(self, round: int) -> None:
         self.samples.pop(round, None)
@@ -115,48 +112,38 @@ class PlantPlayer(Player):
             case tape.PlantBoot():
                 self._boot(item)
             case tape.Order():
-                self.plant.apply(item.rank, item.event)
+                self.kept.apply(item.number, item.rank, item.event)
             case tape.PlantRound():
                 self._step(start, item)
 
     def _boot(self, boot: tape.PlantBoot) -> None:
-        part = self._island.part
-        (island,) = part.islands
-        self._model = CustomModel(part, island) if island.plant else None
-        self.plant, self.has_begun = Plant(part, island, self._model), True
-        snapshot = None if boot.snapshot is None else self._snapshots.get(boot.snapshot)
-        if self._model is not None and snapshot is not None:
-            self._model.restore(snapshot)
-        rows = [Rows(0, PLANT, at, row) for at, row in self._logged.items() if _needs(boot, at)]
-        since = NEVER if boot.snapshot is None else boot.snapshot
-        self._left_off = LeftOff(rows, snapshot, since) if rows else None
+        """It is restored as the live one was, but from what this code has made of the past."""
+        checkpoint = None if boot.snapshot is None else self._checkpoints.get(boot.snapshot)
+        inputs = [inputs for round, inputs in self._inputs.items() if _repeats(boot, round)]
+        left_off = None if boot.last_row is None else LeftOff(checkpoint, inputs)
+        self.kept, self.has_begun = KeptPlant(self._island.part, left_off), True
 
     def _step(self, start: Start, item: tape.PlantRound) -> None:
-        round, plant, part = item.round, self.plant, self._island.part
-        if self._left_off is not None:
-            self._left_off.resume(plant, part.islands[0])
-            self._left_off = None
+        round, kept, plant = item.round, self.kept, self.kept.plant
+        kept.catch_up()
         for node, commanded in self._commands(item):
             if not math.isnan(setpoint := node.setpoints.get(commanded, math.nan)):
                 plant.setpoints[node.place] = setpoint
+        inputs = kept.inputs(round)
         plant.step(round)
         self.samples[round] = [plant.sample(node.place) for node in self.nodes]
         row = plant_row(round, plant)
         if self._late_ms(start, round) is not None:
             _extend(self.rows, Rows(0, PLANT, round, row), len(row))
-        for boot in (boot for boot in self._boots if _needs(boot, round)):
-            is_rounded = bool(rounding.plant_sizes(part))
-            self._logged[round] = (
-                rounding.rounded(np.frombuffer(row)).tobytes() if is_rounded else row
-            )
-            if round == boot.snapshot and self._model is not None:
-                self._snapshots[round] = self._model.snapshot()
+        if any(_repeats(boot, round) for boot in self._boots):
+            self._inputs[round] = inputs
+        if any(boot.snapshot == round for boot in self._boots):
+            self._checkpoints[round] = kept.checkpoint(round)
 
 
-def _needs(boot: tape.PlantBoot, round: int) -> bool:
-    """Whether a plant that rejoins goes through its row of this round."""
-    last = -1 if boot.last_row is None else boot.last_row
-    return min(last, NEVER if boot.snapshot is None else boot.snapshot) <= round <= last
+def _repeats(boot: tape.PlantBoot, round: int) -> bool:
+    """Whether a plant that goes on runs this round again."""
+    return (-1 if boot.snapshot is None else boot.snapshot) < round <= (boot.last_row or 0)
 
 
 def _extend(pieces: list[Rows], new: Rows, row_bytes: int) -> None:
@@ -189,6 +176,7 @@ class NodePlayer(Player):
         self._note, self._notes = note, Notes(self._write_note)
         self._frame, self._is_dead = Frame(), False
         self._sample: Sample | None = None
+        self._memory = Memory({})
         self._written: Date = (-1, 0)  # the store's last write
         self._before_write = b""  # the store without that
 
@@ -326,6 +314,9 @@ class NodePlayer(Player):
             station.announce,
             pipes=self._pipes(),
         )
+        self._memory = Memory({} if boot.after_crash else self._memory.fields)
+        if self._memory.fields or start.cut < NEVER:
+            self._node.keep(self._memory)
 
     def _pipes(self) -> program.Pipes | None:
         """For a new life of its program, if it has one."""

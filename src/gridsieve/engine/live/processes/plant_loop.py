@@ -23,6 +23,7 @@ from gridsieve.engine.live.processes.home import Home
 from gridsieve.engine.live.processes.lockstep import FarControllers
 from gridsieve.engine.live.processes.loops import NAP, Lag, Obey
 from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.snapshots import Snapshots
 from gridsieve.engine.live.processes.spool import PlantLog, Ring
 from gridsieve.engine.live.processes.status import (
     DONE,
@@ -116,6 +117,7 @@ class PlantLoop:
             )
             for odd in (0, 1)
         ]
+        self.snapshots: list[Snapshots] = []  # where the run can go on without this process
         self.on_rig = False  # which is then the one plant
         self.barrier: Barrier | None = None  # where time waits
         self.far: FarControllers | None = None  # and does so for other hosts
@@ -153,7 +155,7 @@ class PlantLoop:
                 self._lag.note(i64(clock.reached - due))
                 self._simulate(round, due, logs)
             else:
-                self._read(round, self._plants[0].step(round), logs[0])
+                self._read(round, self._step(round), logs[0])
             if self.barrier is not None:
                 self.barrier.release(round)
             pages.set(self._worker, DONE, float(round + 1))
@@ -170,9 +172,19 @@ class PlantLoop:
             self._take_commands(self._port.receive(), round)
         return self._port.receive()
 
-    def _simulate(self, round: i64, due: float, logs: list[PlantLog]) -> None:
+    def _step(self, round: i64) -> bool:
+        """False if a rig has no readings of this round."""
+        for snapshots in self.snapshots:
+            snapshots.before_step(round)
+        is_fresh = True
         for plant in self._plants:
-            plant.step(round)
+            is_fresh = plant.step(round)
+        for snapshots in self.snapshots:
+            snapshots.after_step(round)
+        return is_fresh
+
+    def _simulate(self, round: i64, due: float, logs: list[PlantLog]) -> None:
+        self._step(round)
         for log in logs:
             log.write(round)
         if self._clock.position() < due + 2.0 or round % _CATCHING_UP_STRIDE == 0:

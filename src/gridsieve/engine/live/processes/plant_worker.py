@@ -10,7 +10,7 @@ from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.lockstep import FarControllers, Outlet
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.plant_loop import PlantLoop, Terminal
-from gridsieve.engine.live.processes.snapshots import SavedModel
+from gridsieve.engine.live.processes.snapshots import Snapshots
 from gridsieve.engine.live.processes.spool import Area, Ring
 from gridsieve.engine.live.processes.status import (
     ENDED,
@@ -30,45 +30,19 @@ from gridsieve.engine.live.processes.worker import (
     tell_read,
     wait_for,
 )
+from gridsieve.engine.node.kept_plant import KeptPlant, LeftOff
 from gridsieve.engine.node.taping import PlantTape
 from gridsieve.plant.grid import Plant
-from gridsieve.records import raw
+from gridsieve.records.observations import Afresh, Note
 from gridsieve.records.opcodes import SKIP
-from gridsieve.records.segment import Rows
 from gridsieve.records.tape import Order, PlantBoot, operation, record
-from gridsieve.scenario.model import Island, Scenario
-
-
-class LeftOff(NamedTuple):
-    """What the log has of an island's plant from before its host was away."""
-
-    rows: list[Rows]  # its newest, from the snapshot on
-    snapshot: bytes | None  # of the user's own plant
-    snapshot_round: int
-
-    def resume(self, plant: Plant, island: Island) -> None:
-        """Step it from its snapshot through the rounds that were logged after that."""
-        size, before = raw.plant_size(island), b""
-        for piece in self.rows:
-            for round, at in enumerate(range(0, len(piece.data), size), piece.first_round):
-                row = piece.data[at : at + size]
-                if round > self.snapshot_round:
-                    plant.resume(*_columns(row, island), raw.plant_equipment(before or row, island))
-                    plant.step(round)
-                before = row
-        plant.resume(*_columns(before, island), raw.plant_equipment(before, island))
-
-
-def _columns(
-    row: bytes, island: Island
-) -> tuple[list[float], list[float], list[float], list[float]]:
-    read = partial(raw.plant_column, row, nodes=island.size)
-    return read("setpoint"), read("voltage"), read("sensed_voltage"), read("sensed_share")
+from gridsieve.scenario.model import Scenario
 
 
 class PlantConfig(NamedTuple):
     parts: dict[int, Scenario]  # by island number
     left_off: dict[int, LeftOff]  # the same
+    can_go_on: bool  # whether the run can, without this machine
     hold: Hold | None
     monitor: int  # its host's, by worker number
     phase: float
@@ -114,8 +88,8 @@ class PlantConfig(NamedTuple):
             )
         clock.read()
         self._obey(plants, tapes, reader, Observer(len, shared.address), clock.orders, 0)
-        for number, left_off in self.left_off.items():
-            left_off.resume(plants[number], self.parts[number].islands[0])
+        for kept in plants.values():
+            kept.catch_up()
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         wait_for(birth.gate)
@@ -123,7 +97,15 @@ class PlantConfig(NamedTuple):
         for tape in tapes.values():
             tape.add(operation(SKIP, clock.first))
         obey = partial(self._obey, plants, tapes, reader, observer)
-        real = loop(plants, False)
+        real = loop({number: kept.plant for number, kept in plants.items()}, False)
+        for number, kept in plants.items():
+            (island,) = self.parts[number].islands
+            if self.can_go_on:
+                real.snapshots.append(Snapshots(kept, number, bool(island.plant), observer.tell))
+            if island.plant and number in self.left_off and not kept.can_repeat:
+                words = f"the plant of {island.name} gave no snapshot, and starts afresh"
+                observer.tell(Note(clock.first, f"round {clock.first}: {words}"))
+                observer.tell(Afresh(clock.first, island.name))
         real.on_rig = any(part.rig for part in self.parts.values())
         if self.hold is not None:
             clock.plant = self.hold.number
@@ -137,34 +119,29 @@ class PlantConfig(NamedTuple):
         stepped = real.run(rings, obey, clock.first, rounds)
         if real.barrier is not None:
             real.barrier.finish(clock.first + stepped)
-        for plant in plants.values():
-            plant.end()
+        for kept in plants.values():
+            kept.plant.end()
         pages.set(birth.worker, STAGE, ENDED)
 
     def _tape(self, number: int, ring: Ring) -> PlantTape:
         (island,), boot = self.parts[number].islands, PlantBoot()
         if (left_off := self.left_off.get(number)) is not None:
-            last = left_off.rows[-1]
-            boot.last_row = last.first_round + len(last.data) // raw.plant_size(island) - 1
-            boot.snapshot = None if left_off.snapshot is None else left_off.snapshot_round
+            boot = PlantBoot(*left_off.rounds())
         tape = PlantTape(island.size, (ring.data, ring.count))
         tape.add(record(boot))
         return tape
 
-    def _plant(self, number: int, clock: SharedClock, observer: Observer) -> Plant:
-        part = self.parts[number]
-        (island,) = part.islands
+    def _plant(self, number: int, clock: SharedClock, observer: Observer) -> KeptPlant:
+        part, rig = self.parts[number], None
         if part.rig:
             from gridsieve.firmware.rig import RigModel
 
-            return Plant(part, island, RigModel(part, part.rig, clock.position, observer.tell))
-        snapshot = self.left_off[number].snapshot if number in self.left_off else None
-        model = SavedModel(part, number, snapshot, observer.tell) if island.plant else None
-        return Plant(part, island, model)
+            rig = RigModel(part, part.rig, clock.position, observer.tell)
+        return KeptPlant(part, self.left_off.get(number), rig)
 
     def _obey(
         self,
-        plants: dict[int, Plant],
+        plants: dict[int, KeptPlant],
         tapes: dict[int, PlantTape],
         reader: OrderReader,
         observer: Observer,
@@ -177,5 +154,5 @@ class PlantConfig(NamedTuple):
             for order in orders:
                 for number, rank, event in order.events[island]:
                     tapes[island].add(record(Order(number, rank, event)))
-                    plant.apply(rank, event)
+                    plant.apply(number, rank, event)
             tell_read(observer, self.parts[island].islands[0].name, orders, round)
