@@ -15,6 +15,7 @@ from gridsieve.control.wire.seal import TAG_BYTES, seal, unseal
 from gridsieve.records.raw import VALUE_STEP
 from gridsieve.scenario.model import Event
 from gridsieve.scenario.waveform import Waveform
+from gridsieve.system.rounds import NEVER
 
 
 def added(wave: Waveform, round: int, size: float | None, true: float) -> float:
@@ -44,15 +45,17 @@ class Interception:
                 self._waiting.append((event, self._receivers.index(receiver), number))
                 self._is_sorted = False
 
-    def has_work(self) -> bool:
-        """Now or later."""
-        return len(self._waiting) + len(self._active) > 0
-
-    def alter(self, round: int, datagrams: list[tuple[int, bytes, int]]) -> None:
-        """Change a round's datagrams in place."""
+    def wakes_at(self) -> int:
+        """It has no work before this round."""
         if not self._is_sorted:
             self._waiting.sort(key=lambda tap: (-tap[0].at, tap[2]))
             self._is_sorted = True
+        if self._active:
+            return 0
+        return self._waiting[-1][0].at if self._waiting else NEVER
+
+    def alter(self, round: int, datagrams: list[tuple[int, bytes, int]]) -> None:
+        """Change a round's datagrams in place, once it has woken."""
         while self._waiting and self._waiting[-1][0].at <= round:
             self._active.append(self._waiting.pop())
         if self._active:

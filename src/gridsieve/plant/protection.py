@@ -75,9 +75,10 @@ class Protection:
         if cleaned >= relay.tripped:
             self._set(relay, nan)
         if command <= DISCONNECT:
-            state.setpoints[relay.watches] = nan
             if isnan(relay.tripped) and DISCONNECT - command > cleaned:
                 self._set(relay, float(round))
+            # It starts again at nominal, as its last setpoint may be the malware's.
+            state.setpoints[relay.watches] = nan if isnan(relay.tripped) else 1.0
 
     def follow(self, state: State) -> None:
         row = self.row

@@ -133,7 +133,7 @@ class BrokenSensors:
         case, grid, sheet = self._setting.case, self._setting.grid, self._sheets[node]
         watched = [one.lines for one in grid.breakers if node in one.watchers]
         if hit.event.fault == "stuck":
-            read = max(hit.start - 1, 0)
+            read = max(self._stuck_since(node, hit) - 1, 0)
             (closed,) = case.conditions(read, read + 1).line_closed
             watched = [lines for lines in watched if not closed[list(lines)].all()]
         lines = np.intersect1d(grid.lines_at(node), [line for one in watched for line in one])
@@ -146,6 +146,15 @@ class BrokenSensors:
             if other == node and fault is not hit and fault.event.sensor in ("line", "contact"):
                 flows &= ~fault.lasts(chunk.rounds)
         return windows.streak(flows) > TIMELY
+
+    def _stuck_since(self, node: int, hit: CaseHit) -> int:
+        """Contacts that are stuck already hold what they have, through a further fault."""
+        start = hit.start
+        own = (one for at, one in self._hits if at == node and one.event.sensor == "contact")
+        for other in sorted(own, key=lambda one: -one.start):
+            if other.event.fault == "stuck" and other.start < start <= other.until:
+                start = other.start
+        return start
 
     def _far_off(self, chunk: Chunk, node: int, event: Event) -> Array:
         share_off = SHARE_OFF + _PER_DROOP_ERROR * self._sheets[node].droop_error
