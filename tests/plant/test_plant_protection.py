@@ -186,9 +186,10 @@ def test_a_genset_rises_at_its_ramp_and_falls_at_once(tmp_path, dynamics):
     steps = load(250, "x", 5), load(950, "x", 1)
     tables = {"rounds": 1200, "converters": {"dynamics": dynamics}}
     done = run(site(*steps, a={"ramp_kw_per_s": 5}, load_kw=20, **tables), tmp_path)
-    share = done.frame("plant").query("node == 'i/a'").set_index("round")["share"]
-    assert share.diff().max() == pytest.approx(0.001, abs=1e-5)
-    assert share[550] - share[249] == pytest.approx(0.3, abs=0.005)
+    rows = done.frame("plant").query("node == 'i/a'").set_index("round")
+    share, power = rows["share"], rows["share"] * rows["voltage"]
+    assert power.diff().max() == pytest.approx(0.001, abs=1e-5)
+    assert power[550] - power[249] == pytest.approx(0.3, abs=0.005)
     assert share[940] == pytest.approx(0.555, abs=0.01) and share[960] < 0.2
     (island,) = done.verdict.islands
     assert done.verdict.promises["agreement"] == done.verdict.status == "held"
@@ -202,6 +203,16 @@ def test_gensets_that_a_drop_of_load_unloads_can_still_carry_the_rest(tmp_path, 
     built = site(load(250, "x", 0.5), each={"ramp_kw_per_s": kw_per_s}, load_kw=90, **tables)
     verdict = run(built, tmp_path).verdict
     assert verdict.harm.voltage_min > 0.97 and verdict.status == "held"
+
+
+def test_gensets_carry_a_steady_power_while_the_voltage_falls():
+    built = site(each={"ramp_kw_per_s": 1}, load_kw=90)
+    plant = Plant(built, built.islands[0])
+    for round in range(10):
+        for at in range(4):
+            plant.setpoints[at] = 1.04 - 0.003 * round
+        plant.step(round)
+        assert plant.voltage[0] == pytest.approx(1.04 - 0.003 * round - 0.025, abs=0.01)
 
 
 def test_a_ramp_that_controllers_keep_pressing_on_excuses_no_disagreement(tmp_path):

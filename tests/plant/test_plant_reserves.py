@@ -12,6 +12,7 @@ from tests.plant.test_plant_equipment import SHED, by_round, run, site
 
 BACKUP = {"standby": True, "capacity_kwh": 400, "initial_soc": 1.0}
 OUTAGE = {"at": 250, "until": 550, "do": "trip", "nodes": ["i/a", "i/c"]}
+COMPRESS = 3600  # of `site`
 PLAIN = {"policy": "average"}
 BOTH_PLANTS = pytest.mark.parametrize("dynamics", [False, True])
 
@@ -122,7 +123,7 @@ def test_it_relieves_converters_that_one_which_does_not_follow_has_filled(tmp_pa
 
 @BOTH_PLANTS
 def test_a_backup_bridges_a_step_until_the_gensets_have_ramped_up(tmp_path, dynamics):
-    genset = {"ramp_kw_per_s": 10}
+    genset = {"ramp_kw_per_s": 10 / COMPRESS}
     tables = {"rounds": 900, "converters": {"dynamics": dynamics}}
     done = run(grid(a=genset, b=BACKUP, c=genset, events=[load(250, 2)], **tables), tmp_path)
     share = by_round(done, "plant", "share")["i/b"]
@@ -133,7 +134,7 @@ def test_a_backup_bridges_a_step_until_the_gensets_have_ramped_up(tmp_path, dyna
 @BOTH_PLANTS
 def test_a_backup_that_a_genset_charges_gives_nothing(tmp_path, dynamics):
     low, tables = BACKUP | {"initial_soc": 0.5}, {"converters": {"dynamics": dynamics}}
-    done = run(site(a={"ramp_kw_per_s": 5}, b=low, events=[load(300, 0.5)], **tables), tmp_path)
+    done = run(site(a={"ramp_kw_per_s": 5 / COMPRESS}, b=low, events=[load(300, 0.5)], **tables), tmp_path)
     share = by_round(done, "plant", "share")["i/b"]
     assert share.max() < 0.005 and share[599] < share[549] - 0.02 and not done.verdict.incidents
 
@@ -141,7 +142,7 @@ def test_a_backup_that_a_genset_charges_gives_nothing(tmp_path, dynamics):
 def test_a_backup_catches_a_genset_that_a_liar_pulls_past_its_ramp(tmp_path):
     lie = {"at": 250, "do": "hijack", "nodes": ["i/a"], "attack": "drive"}
     events = [lie | {"options": {"setpoint": 0.99}}]
-    done = run(site(a={"ramp_kw_per_s": 5}, b=BACKUP, events=events), tmp_path)
+    done = run(site(a={"ramp_kw_per_s": 5 / COMPRESS}, b=BACKUP, events=events), tmp_path)
     assert done.verdict.harm.voltage_min > 0.95 and not done.verdict.incidents
 
 
@@ -174,7 +175,7 @@ def test_a_limit_that_moves_at_a_distance_widens_no_tolerance(tmp_path):
 
 
 def test_a_new_plant_goes_on_with_a_limit_that_had_given_way():
-    genset = {"ramp_kw_per_s": 10}
+    genset = {"ramp_kw_per_s": 10 / COMPRESS}
     built = grid(a=genset, b=BACKUP, c=genset, events=[load(5, 2)])
     (island,) = built.islands
     old, new = Plant(built, island), Plant(built, island)
@@ -224,3 +225,16 @@ def test_a_bad_value_is_refused(keys, words):
 def test_sharing_by_charge_needs_a_battery():
     with pytest.raises(InputError, match="share_by_charge: it has no battery"):
         gridsieve.build({"island": [{"controllers": 3, "share_by_charge": True}]})
+
+
+def test_a_gensets_ramp_costs_the_batteries_the_same_at_any_compress(tmp_path):
+    """By hand, it takes up 10 kW in 2,000 s, and the backup gives 2.8 kWh meanwhile."""
+    given = []
+    for compress in (900, 3600):
+        outage = {"at": 250, "do": "trip", "nodes": ["i/c"]}
+        genset = {"ramp_kw_per_s": 0.005, "min_kw": 0}
+        built = grid(a=genset, b=BACKUP, events=[outage])
+        built.series[0].compress = compress
+        energy = run(built, tmp_path / str(compress)).verdict.islands[0].energy
+        given.append(energy.converters["i/b"].given_kwh)
+    assert given[0] == pytest.approx(given[1], rel=0.1) and given[0] > 2.5

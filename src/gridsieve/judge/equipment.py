@@ -32,12 +32,15 @@ def columns(grid: StatedGrid, island: Island) -> Array:
     return np.append(np.isfinite(grid.shed_below), np.tile(np.isin(island.nodes, limited), 2))
 
 
-def ramping(grid: StatedGrid, now: Conditions, share: Array) -> Array:
+def ramping(grid: StatedGrid, now: Conditions, share: Array, voltage: Array) -> Array:
     """By round and node: where its ramp is what holds a converter back."""
-    ceiling = windows.previous(share, np.nan).clip(0) + grid.ramp_step
-    after_a_dip = (now.max_share > ceiling) & (share >= now.max_share - STEP - grid.trailing_share)
+    level = voltage.clip(STEP) if grid.ramps_power else 1.0
+    ceiling = (windows.previous(share * level, np.nan).clip(0) + grid.ramp_step) / level
+    rounding = 6 * STEP / level if grid.ramps_power else 2 * STEP
+    is_there = share >= now.max_share - STEP - grid.trailing_share
+    after_a_dip = (now.max_share > ceiling) & is_there
     return np.asarray(
-        ((np.abs(now.max_share - ceiling) <= 2 * STEP) | after_a_dip) & ~grid.has_mppt
+        ((np.abs(now.max_share - ceiling) <= rounding) | after_a_dip) & ~grid.has_mppt
     )
 
 

@@ -15,7 +15,7 @@ from gridsieve.scenario.robustness import is_robust
 class Setting:
     def __init__(self, case: Case) -> None:
         self.graph = Graph(case.island)
-        self.grid = StatedGrid(case.settings, case.island)
+        self.grid = StatedGrid(case.settings, case.island, case.run.format)
         self.learn(case)
 
     def learn(self, case: Case) -> None:

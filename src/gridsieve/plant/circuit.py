@@ -74,6 +74,13 @@ def forced(limit: float, voltage: float, side: i64) -> tuple[float, float]:
     return limit, 0.0
 
 
+def capped(limit: tuple[float, float], power: float, voltage: float) -> tuple[float, float]:
+    """A limit and its slope as `forced` gives them, held to so much power."""
+    if limit[0] * voltage > power and voltage > 0.0:
+        return power / voltage, power / (voltage * voltage)
+    return limit
+
+
 def tracked(power: float, most_share: float, voltage: float) -> tuple[float, float]:
     """The share of PV that gives this power as any generation does, and its slope as `forced`."""
     drawn, rise = _demand(-power, 0.0, voltage)
@@ -100,6 +107,7 @@ class Circuit:
         )
         self.floor = schedule.min_share
         self.ceiling = schedule.max_share
+        self.most_power = schedule.max_power
         # Of PV with MPPT, its greatest share, and its ceiling is then a power. Of others, 0.
         self.tracking = zeros(len(self.rating))
         self.limited = vec[i64]([0] * len(self.rating))  # -1 at its floor, 1 at its ceiling
@@ -214,6 +222,10 @@ class Circuit:
         """Its loads of constant power, current and resistance."""
         return self._power[bus], self._current[bus], self._shunt[bus]
 
+    def most_share(self, bus: i64) -> float:
+        """A converter's ceiling, or less if that would be too much power at its present voltage."""
+        return capped((self.ceiling[bus], 0.0), self.most_power[bus], self.voltage[bus])[0]
+
     def nominal_load(self) -> float:
         """The island's net load at nominal voltage, as a fraction of its ratings."""
         return (fsum(self._power) + fsum(self._current) + fsum(self._shunt)) / fsum(self.rating)
@@ -225,12 +237,15 @@ class Circuit:
         not, and a constant-power load would lead on to a collapse.
         """
         for bus in range(i64(len(self.rating))):
-            if self.limited[bus] and self.floor[bus] < self.ceiling[bus]:
+            if not self.limited[bus]:
+                continue
+            floor, ceiling = self.floor[bus], self.most_share(bus)
+            if floor < ceiling:
                 asked = (self.reference[bus] - self.voltage[bus]) * self.stiffness[bus]
                 fall = self._step[bus] * self.stiffness[bus]
                 after = asked - part * fall
-                if after < self.floor[bus] if self.limited[bus] > 0 else after > self.ceiling[bus]:
-                    part = (asked - 0.5 * (self.floor[bus] + self.ceiling[bus])) / fall
+                if after < floor if self.limited[bus] > 0 else after > ceiling:
+                    part = (asked - 0.5 * (floor + ceiling)) / fall
         return part
 
     def _balance(self) -> None:
@@ -243,8 +258,9 @@ class Circuit:
         for bus in range(i64(len(self.rating))):
             level, rise = voltage[bus], self.stiffness[bus]
             share = (self.reference[bus] - level) * rise
-            floor, floor_rise = forced(self.floor[bus], level, -1)
-            ceiling, ceiling_rise = forced(self.ceiling[bus], level, 1)
+            most = self.most_power[bus]
+            floor, floor_rise = capped(forced(self.floor[bus], level, -1), most, level)
+            ceiling, ceiling_rise = capped(forced(self.ceiling[bus], level, 1), most, level)
             limited: i64 = 0
             if self.tracking[bus]:
                 share, rise = tracked(self.ceiling[bus], self.tracking[bus], level)

@@ -13,7 +13,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.plant.battery import Battery
-from gridsieve.plant.circuit import BROWNOUT, tracked
+from gridsieve.plant.circuit import BROWNOUT, capped, tracked
 from gridsieve.plant.model import AT_CEILING, State
 from gridsieve.plant.reserves import Reserves
 from gridsieve.plant.section import LastRound, Section
@@ -35,20 +35,29 @@ def _given(value: float | None, default: float) -> float:
 
 @final
 class Ramp:
-    """Its output can fall at once, as a rectifier forces no current on a bus."""
+    """Its power can fall at once, as a rectifier forces no current on a bus.
 
-    def __init__(self, at: int, slot: int, bus: Bus, round_ms: float) -> None:
+    It rises in the profiles' time, in which batteries bridge the wait. A user's plant takes limits
+    only in amperes, so there it is the current that ramps.
+    """
+
+    def __init__(self, at: int, slot: int, bus: Bus, round_s: float, tracks_power: bool) -> None:
         self.at: i64 = at
         self.slot: i64 = slot
-        self.of_power = bool(bus.mppt)  # whose limits are a power
-        self.step = stated.ramp_step(bus, round_ms)
+        self.is_solar = bool(bus.mppt)  # whose limits are a power
+        self.caps_power = tracks_power and not self.is_solar  # beside its limits of current
+        self.step = stated.ramp_step(bus, round_s)
         self.ceiling = inf  # for the next round. It starts at rest.
         self.before = inf  # in the last round
         self.otherwise = inf  # the ceiling that its converter would have without it
 
     def follow(self, share: float, voltage: float) -> None:
-        self.before = self.ceiling
-        self.ceiling = max(share * voltage if self.of_power else share, 0.0) + self.step
+        given = share * voltage if self.is_solar or self.caps_power else share
+        self.before, self.ceiling = self.ceiling, max(given, 0.0) + self.step
+
+    def reach(self, voltage: float) -> float:
+        """Its ceiling in the terms of its converter's limits, at about this voltage."""
+        return self.ceiling / max(voltage, BROWNOUT) if self.caps_power else self.ceiling
 
 
 @final
@@ -115,7 +124,9 @@ class Equipment:
         self._schedule, self._share_limit = schedule, stated.most_share(scenario)
         self._safe_share = float(scenario.limits.share)
         self._batteries = [Battery(a, s, bus, hours) for a, s, bus in buses if bus.capacity_kwh]
-        self._ramps = [Ramp(a, s, bus, ms) for a, s, bus in buses if bus.ramp_kw_per_s]
+        seconds = stated.round_seconds(scenario, island)
+        ramped = [(a, s, bus) for a, s, bus in buses if bus.ramp_kw_per_s]
+        self._ramps = [Ramp(a, s, bus, seconds, tracks_power) for a, s, bus in ramped]
         relays = [Relay(a, s, bus, ms, hours) for a, s, bus in buses if bus.shed_below]
         self._relays = sorted(relays, key=lambda relay: -relay.to_open)  # the most important first
         self._outlook = SteadyState(island, [line.ohm for line in island.lines], schedule)
@@ -127,7 +138,7 @@ class Equipment:
         self._rating = vec[float](island.base_kw[: len(island.converters)])
         # The share of the sun's surplus that each converter would take, if its limits let it.
         self._wanted = vec[float]([0.0 if bus.mppt else 1.0 for bus in island.converters])
-        self._last = LastRound(island, ms)
+        self._last = LastRound(island, seconds)
         self._reserves: Reserves | None = None
         if any(island.holds_back):
             self._reserves = Reserves(scenario, island, schedule, self._batteries, self._last)
@@ -154,7 +165,7 @@ class Equipment:
             row[3 * slots + relay.slot] = 1.0 if relay.is_open else 0.0
         self._limit_sources(1.0)
         for ramp in self._ramps:
-            self._last.reach[ramp.at] = ramp.ceiling
+            self._last.reach[ramp.at] = ramp.reach(self._last.voltage[ramp.at])
         for section in self._sections:
             if self._reserves is not None:
                 self._reserves.hold_back(section)
@@ -182,6 +193,9 @@ class Equipment:
         schedule, row, slots = self._schedule, self.row, self._slots
         for ramp in self._ramps:
             ramp.otherwise = schedule.max_share[ramp.at]
+            if ramp.caps_power:
+                schedule.max_power[ramp.at] = ramp.ceiling
+                continue
             schedule.max_share[ramp.at] = min(ramp.otherwise, ramp.ceiling)
             schedule.min_share[ramp.at] = min(schedule.min_share[ramp.at], ramp.ceiling)
         for slot in range(i64(len(self._converters))):
@@ -201,18 +215,26 @@ class Equipment:
             battery.give(state.voltage[battery.at] * state.share[battery.at])
             self.row[battery.slot] = battery.soc
         for ramp in self._ramps:
+            self._show(ramp, state)
             ramp.follow(state.share[ramp.at], state.voltage[ramp.at])
-            if not (ramp.of_power or state.limits[ramp.at] & AT_CEILING):
-                self.row[2 * self._slots + ramp.slot] = ramp.otherwise
         for relay in self._relays:
             at = relay.at
             relay.watch(
                 state.voltage[at] if at < converters else state.bus_voltage[at - converters]
             )
 
+    def _show(self, ramp: Ramp, state: State) -> None:
+        row, floor, ceiling = self.row, self._slots + ramp.slot, 2 * self._slots + ramp.slot
+        if not (ramp.is_solar or state.limits[ramp.at] & AT_CEILING):
+            row[ceiling] = ramp.otherwise
+        elif ramp.caps_power:
+            row[ceiling] = capped((ramp.otherwise, 0.0), ramp.ceiling, state.voltage[ramp.at])[0]
+            row[floor] = min(row[floor], row[ceiling])
+
     def _limit_sources(self, rounds: float) -> None:
         """Each battery may give what would empty it within so many rounds."""
         for ramp in self._ramps:
+            self._schedule.max_power[ramp.at] = inf
             self._schedule.narrow(ramp.at, -inf, inf)
         if self._reserves is not None:
             self._reserves.release()
@@ -241,7 +263,7 @@ class Equipment:
                 fall_kw += self._rating[ramp.at] * fall
             for ramp, fall in fallen:
                 ramp.ceiling += fall * min(max(short_kw / fall_kw, 0.0), 1.0)
-                last.reach[ramp.at] = ramp.ceiling
+                last.reach[ramp.at] = ramp.reach(last.voltage[ramp.at])
 
     def _can_carry(self, closing: Relay) -> bool:
         """Whether the grid has a steady state with this relay closed, in which none would open."""

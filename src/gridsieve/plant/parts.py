@@ -11,7 +11,7 @@ from typing import final
 
 from mypy_extensions import i64
 
-from gridsieve.plant.circuit import Circuit, forced, load_of, tracked
+from gridsieve.plant.circuit import Circuit, capped, forced, load_of, tracked
 from gridsieve.scenario.dynamics import Dynamics
 
 
@@ -86,7 +86,7 @@ class Converter:
         self._rating = rating
         self._droop = droop
         self._gain = gain
-        self._setpoint = self._floor = self._ceiling = self._tracking = 0.0
+        self._setpoint = self._floor = self._ceiling = self._most_power = self._tracking = 0.0
         self._integral = self._filtered = 0.0
         self._kept_integral = self._kept_filtered = 0.0  # between two rounds
         self._from_share = self._from_integral = self._from_filtered = 0.0
@@ -113,6 +113,7 @@ class Converter:
         self.share, self.reference = circuit.share[at], circuit.reference[at]
         self._integral, self._filtered = self._kept_integral, self._kept_filtered
         self._floor, self._ceiling = circuit.floor[at], circuit.ceiling[at]
+        self._most_power = circuit.most_power[at]
         self._setpoint, self._tracking = setpoint, circuit.tracking[at]
 
     def give(self, circuit: Circuit, at: i64) -> None:
@@ -172,4 +173,5 @@ class Converter:
     def limit(self, voltage: float, side: i64) -> float:
         if self._tracking:
             return tracked(self._ceiling, self._tracking, voltage)[0]
-        return forced(self._ceiling if side > 0 else self._floor, voltage, side)[0]
+        limit = forced(self._ceiling if side > 0 else self._floor, voltage, side)
+        return capped(limit, self._most_power, voltage)[0]

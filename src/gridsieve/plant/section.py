@@ -23,12 +23,12 @@ if TYPE_CHECKING:
 class LastRound:
     """The grid as that left it, in ``Island.bus_order``."""
 
-    def __init__(self, island: Island, round_ms: float) -> None:
+    def __init__(self, island: Island, round_s: float) -> None:
         self.voltage = vec[float]([1.0] * len(island.buses))
         self.share = zeros(len(island.converters))
         self.at_ceiling = vec[bool]([False] * len(self.share))
         self.reach = vec[float]([inf] * len(self.share))  # to which a ramp lets that rise next
-        steps = [ramp_step(bus, round_ms) for bus in island.converters]
+        steps = [ramp_step(bus, round_s) for bus in island.converters]
         self._spared = vec[float]([step / 2.0 if step < inf else 0.0 for step in steps])
         self._own_loads = zeros(3 * len(island.buses) if island.records_own_loads else 0)
 

@@ -56,6 +56,6 @@ class StaticModel(Model):
         self.state.take_network(circuit.voltage, circuit.flow)
         for index in range(i64(len(at_limit))):
             limited = at_limit[index]
-            pinned = limited > 0 and circuit.floor[index] == circuit.ceiling[index]
+            pinned = limited > 0 and circuit.floor[index] >= circuit.most_share(index)
             at_floor = limited < 0 or pinned
             limits[index] = (AT_FLOOR if at_floor else 0) | (AT_CEILING if limited > 0 else 0)

@@ -39,15 +39,23 @@ def most_share(scenario: Scenario) -> float:
     return min(float(scenario.limits.share), 1.0)
 
 
-def ramp_step(bus: Bus, round_ms: float) -> float:
-    """The most that a converter's share can rise in one round."""
-    return (bus.ramp_kw_per_s or inf) * round_ms / 1000 / (bus.rating_kw or 1.0)
+def ramp_step(bus: Bus, round_s: float) -> float:
+    """The most that a converter's power can rise, per unit, in a round that stands for so long."""
+    return (bus.ramp_kw_per_s or inf) * round_s / (bus.rating_kw or 1.0)
+
+
+def round_seconds(scenario: Scenario, island: Island) -> float:
+    """How much of the island's own time a round stands for: that of its profiles, if they agree."""
+    return scenario.round_ms / 1000 * _pace(scenario, island)
 
 
 def round_hours(scenario: Scenario, island: Island) -> float:
-    """How much of the island's own time a round stands for: that of its profiles, if they agree."""
+    return scenario.round_ms / 3_600_000 * _pace(scenario, island)
+
+
+def _pace(scenario: Scenario, island: Island) -> float:
     paces = _paces(scenario, island)
-    return scenario.round_ms / 3_600_000 * (paces.pop() if len(paces) == 1 else 1.0)
+    return paces.pop() if len(paces) == 1 else 1.0
 
 
 def _paces(scenario: Scenario, island: Island) -> set[float]:

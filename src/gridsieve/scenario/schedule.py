@@ -7,6 +7,7 @@ an event, and a later event an earlier one. A row that repeats the one before ch
 from __future__ import annotations
 
 from heapq import heappop, heappush
+from math import inf
 from typing import TYPE_CHECKING, ClassVar, Final, final
 
 from librt.strings import read_f64_le, read_i32_le
@@ -131,6 +132,7 @@ class Schedule:
         self.resistance_kw = self._resistance[:]
         self.min_share = self._rating[:]
         self.max_share = self._rating[:]
+        self.max_power = vec[float]([inf] * len(converters))  # per unit, as equipment sets it
         self.trips = vec[i64]([0] * len(converters))  # how many events and relays hold each off
         self.openings = vec[i64]([0] * len(island.lines))  # and each line open
         self._endless_trips, self._endless_openings = self.trips[:], self.openings[:]  # of those
