@@ -52,8 +52,7 @@ def test_one_that_the_loads_forced_has(tmp_path):
 
 
 def test_a_collapse_that_the_ramps_force_has_a_cause(tmp_path):
-    """At the upper limit their current would do, but they cannot get there."""
-    rise = event(250, "load", *(f"i/{at}" for at in range(4)), scale=1.04)
+    rise = event(250, "load", *(f"i/{at}" for at in range(4)), scale=1.2)
     isle = ring(range(4), 10) | {"dynamics": True}
     verdict = judged(tmp_path, isle, rise, limits={"voltage": [0.9, 1.1]})
     assert set(verdict.unsafe_incidents) == {"overload"}

@@ -282,6 +282,13 @@ def test_a_contact_that_shows_a_loaded_line_open_must_be_named(tmp_path):
     fails(run, "caught", "rounds until a sensor is faulty")
 
 
+def test_contacts_that_are_stuck_already_keep_what_they_hold_through_a_second_fault(tmp_path):
+    stuck = {"sensor": "contact", "fault": "stuck"}
+    faults = event(100, "sensor", "i/d", until=260, **stuck), event(240, "sensor", "i/d", **stuck)
+    verdict = sail(tmp_path, TIE | {"at": 220, "until": 300}, *faults).judge()
+    assert verdict.promises["caught"] != "broken"
+
+
 def test_a_breaker_in_doubt_excuses_nothing_if_no_section_hangs_on_it(tmp_path):
     isle = ship()
     isle["lines"][6]["watchers"] = ["d"]

@@ -102,6 +102,15 @@ def test_a_command_from_before_a_reinstatement_does_nothing_and_a_trip_outlasts_
     assert again.step(50) and again.share[0] == 0 and again.share[1] > 0.4
 
 
+def test_a_reinstated_converter_does_not_return_on_the_malwares_setpoint():
+    built = site(hijack(at=1, until=5), {"at": 10, "do": "reinstate", "nodes": [LIAR]})
+    plant = Plant(built, built.islands[0])
+    for round, command in enumerate([1.5] * 3 + [DISCONNECT] * 8):
+        plant.setpoints[0] = command
+        plant.step(round)
+    assert plant.followed[0] == 1 and 0 < plant.share[0] < 0.5
+
+
 def test_the_exported_readings_have_the_lines_currents_after_it(tmp_path):
     done = run(site(hijack(), rounds=300), tmp_path)
     export(done.folder, tmp_path / "set")

@@ -27,6 +27,8 @@ def in_hand(chunk: Recorded, sections: Sections, loads: Loads, stepped: Array) -
     grid, now, rated = chunk.setting.grid, loads.conditions.max_share, loads.rated.max_share
     if not (own := np.isfinite(grid.ramp_step)).any():
         return InHand(now, np.zeros((len(now), 1), bool))
+    if grid.ramps_power:  # the plant has recorded the share that this comes to
+        now = np.where(now < rated, np.minimum(now * chunk.voltage, rated), now)
     steered = _steered(chunk)
     due = chunk.with_history("due shares", _due_shares(chunk, sections, loads.rated, steered))
     sound, new = chunk.with_history("sound shares", due.copy()), chunk.new

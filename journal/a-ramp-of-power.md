@@ -1,0 +1,25 @@
+# A ramp limits power, in the profiles' time
+
+## The problem
+
+A model that tested made-up sites found two faults. Three gensets at a steady 72% collapsed again and again, as their ramp limited the current, and so bound whenever the voltage fell. And at `compress = 3600` a ramp of 4 s took four hours of the batteries' charge, which left 96.6 kWh unserved where none is by hand.
+
+## Power
+
+Dividing a ceiling of power by the last round's voltage gives the last share again, so it gains nothing. The limit has to be inside the solver, where it is a ceiling of `power / voltage`. That slope steadies the circuit. A step that the gensets cannot follow now sags for as long as by hand: 1.5 s for 60 kW at 40 kW/s.
+
+With dynamics such a ceiling moves with the voltage, so the current never quite reaches it. A converter counts as at its limit as soon as its loop asks for more.
+
+A user's plant gets its limits in amperes, so there the ramp still limits the current.
+
+## Time
+
+| option | result |
+|---|---|
+| Keep the run's time, and book the energy otherwise. | Not built. The battery really is empty, and the rest of the day follows from that. |
+| The run's time for the first round of a rise. | Not built. A profile's load rises in every round, so a gentle day would collapse all day. |
+| **The profiles' time.** | Chosen. Loads, batteries and ramps then have one clock. |
+
+Its cost is that a compressed run cannot show a sag that lasts less than the time of one round. The manual says so. Relays for overcurrent stay in the run's time, as they race the controllers.
+
+Runs of formats 1 to 5 are judged by the ramp that they had.
