@@ -285,7 +285,8 @@ def test_a_contact_that_shows_a_loaded_line_open_must_be_named(tmp_path):
 def test_contacts_that_are_stuck_already_keep_what_they_hold_through_a_second_fault(tmp_path):
     stuck = {"sensor": "contact", "fault": "stuck"}
     faults = event(100, "sensor", "i/d", until=260, **stuck), event(240, "sensor", "i/d", **stuck)
-    verdict = sail(tmp_path, TIE | {"at": 220, "until": 300}, *faults).judge()
+    own_line = TIE | {"until": 300, "lines": [["i/d", "i/stbd"]]}
+    verdict = sail(tmp_path, own_line, *faults).judge()
     assert verdict.promises["caught"] != "broken"
 
 

@@ -11,6 +11,7 @@ LOG_BYTES = 10
 _TAPE_BYTES = 3
 _TAPE_SHARE = 0.05  # of a budget
 _PEAK_BYTES = 20  # while the log turns into tables
+_RESTART_BYTES = 10  # more, for what a plant goes on from: see journal/exact-restarts.md
 _DYNAMICS_BYTES = 6  # more, for the extremes within each round
 _FAR_LINK_BYTES = 32  # for each link between two hosts, as both ends trace both directions
 _EXACT_FACTOR = 4  # for an island whose values are not rounded
@@ -29,11 +30,16 @@ def taped_rounds(scenario: Scenario) -> int:
 
 
 def peak_bytes(
-    scenario: Scenario, controllers: int, rounds: int, by_host: Sequence[list[str]] = ()
+    scenario: Scenario,
+    controllers: int,
+    rounds: int,
+    by_host: Sequence[list[str]] = (),
+    can_go_on: bool = False,
 ) -> int:
     """For so many controllers that are like the average of its fleet, which is placed so."""
     fleet = sum(island.size for island in scenario.islands)
     each_round = sum(_round_bytes(scenario, island) for island in scenario.islands)
+    each_round += _RESTART_BYTES * fleet if can_go_on else 0
     homes = {node: host for host, nodes in enumerate(by_host) for node in nodes}
     each_round += _FAR_LINK_BYTES * sum(
         homes.get(f"{island.name}/{a}") != homes.get(f"{island.name}/{b}")

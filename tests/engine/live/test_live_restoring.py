@@ -8,7 +8,7 @@ from live_rigs import part_of, scenario
 from gridsieve import scenario as scenarios
 from gridsieve._native.disk import DiskThread
 from gridsieve.engine.live.recorder import CHECKPOINT_RATIO, Recorder
-from gridsieve.engine.live.restoring import restore
+from gridsieve.engine.live.restoring import Unrestorable, restore
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.writers import CallTimer, ThreadWriter
@@ -153,6 +153,13 @@ def test_a_crash_leaves_the_same_store_on_the_host_that_took_over(tmp_path, disk
         drive.crash(disk, 1)
     left = {store.trim(drive.file.read()) for drive in drives}
     assert len(left) == 1 and store.parse(*left).setpoint is not None
+
+
+def test_an_island_whose_checkpoint_is_lost_does_not_go_on_with_empty_stores(tmp_path):
+    old = Epoch(tmp_path / "old").run(2)
+    old.segments[0] = old.segments[1]
+    with pytest.raises(Unrestorable, match="lost its checkpoint"):
+        old.taken_over(tmp_path / "new")
 
 
 def test_a_nodes_memory_is_that_of_the_last_round_that_counts_and_ends_with_a_crash(tmp_path):

@@ -87,7 +87,12 @@ def _read(states: dict[int, IslandState], bases: dict[int, Span], payloads: Payl
             ]
         except Damaged as error:
             raise Unrestorable(islands, error) from None
+        unchecked = set(islands)  # until a checkpoint of each is found
         for segment in (log.decode(frame, islands) for frame in frames):
             for saved in segment.saved:
                 if saved.island in islands:
                     states[saved.island].add(saved)
+                if saved.is_whole:
+                    unchecked.discard(saved.island)
+        if unchecked:
+            raise Unrestorable(unchecked, Damaged(f"the log of {writer} has lost its checkpoint"))
