@@ -188,7 +188,8 @@ def test_a_genset_rises_at_its_ramp_and_falls_at_once(tmp_path, dynamics):
     done = run(site(*steps, a={"ramp_kw_per_s": 5}, load_kw=20, **tables), tmp_path)
     rows = done.frame("plant").query("node == 'i/a'").set_index("round")
     share, power = rows["share"], rows["share"] * rows["voltage"]
-    assert power.diff().max() == pytest.approx(0.001, abs=1e-5)
+    lag = 1e-4 if dynamics else 1e-5  # of the current loop, as the voltage moves
+    assert power.diff().max() == pytest.approx(0.001, abs=lag)
     assert power[550] - power[249] == pytest.approx(0.3, abs=0.005)
     assert share[940] == pytest.approx(0.555, abs=0.01) and share[960] < 0.2
     (island,) = done.verdict.islands
