@@ -134,7 +134,9 @@ def test_a_backup_bridges_a_step_until_the_gensets_have_ramped_up(tmp_path, dyna
 @BOTH_PLANTS
 def test_a_backup_that_a_genset_charges_gives_nothing(tmp_path, dynamics):
     low, tables = BACKUP | {"initial_soc": 0.5}, {"converters": {"dynamics": dynamics}}
-    done = run(site(a={"ramp_kw_per_s": 5 / COMPRESS}, b=low, events=[load(300, 0.5)], **tables), tmp_path)
+    done = run(
+        site(a={"ramp_kw_per_s": 5 / COMPRESS}, b=low, events=[load(300, 0.5)], **tables), tmp_path
+    )
     share = by_round(done, "plant", "share")["i/b"]
     assert share.max() < 0.005 and share[599] < share[549] - 0.02 and not done.verdict.incidents
 

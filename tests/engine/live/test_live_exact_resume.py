@@ -62,7 +62,7 @@ def test_the_plants_the_attacks_and_the_cut_out_go_on_as_if_nothing_had_happened
     (tmp_path / "scenario.toml").write_text(text + OWN)
     take_away(tmp_path, 100, signal.SIGTERM)
     take_away(tmp_path, 262, signal.SIGKILL)
-    (run := start(tmp_path)).ends(1, 3)  # the rest may be overloaded, and the counting attack tells no lie
+    (run := start(tmp_path)).ends(1, 3)  # the counting attack tells no lie
 
     assert counts(tmp_path / ".steps") == {round: round + 1 for round in range(330)}
     assert [*counts(tmp_path / ".lies").values()] == [*range(1, len(run.rounds_of("own/2")) + 1)]
