@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from msgspec import msgpack
-from simulated_launcher import ROUND_S, orders_of, outcome, replay, rounds_of
+from simulated_launcher import orders_of, outcome, replay, rounds_of
 from virtual_time import now
 
 from gridsieve.ledger import entries
@@ -18,6 +18,10 @@ class Violation(Exception):
     def __init__(self, invariant, detail=""):
         super().__init__(f"{invariant}: {detail}")
         self.invariant = invariant
+
+
+def is_tombstone(name, value):
+    return isinstance(entries.decode_segment(name, value), entries.Tombstone)
 
 
 class Audit(Store):
@@ -44,7 +48,7 @@ class Audit(Store):
     def proposed(self, process, name, value):
         if name.series == LEDGER:
             return
-        if value == entries.encode(name, entries.Tombstone()):
+        if is_tombstone(name, value):
             self.tombstones[name].add(process)
         else:
             is_synced = name.number < self.world.starts[name.series].synced[name.series]
@@ -84,27 +88,17 @@ class Audit(Store):
             most = size + OVERHEAD_BYTES * (log.count - log.confirmed)
             self.require(most >= bound, "no round waits for the store", size)
 
-    def restored(self, process, island, duty, logged, steps):
-        self.require(steps[: len(logged)] == logged, "void rounds do not count", "stores differ")
+    def restored(self, process, island, duty):
         if duty.base is None:
             return
         former, last = self.world.starts[duty.base.writer], Name(duty.base.writer, duty.base.end)
-        cuts = self.world.launchers[last.series].cuts
-        void = [
-            cut[3][island]
-            for cut in cuts
-            if last.number <= cut[0] < former.synced[last.series] and island in cut[3]
-        ]
-        if not process.disk.went_back:
-            is_used = any(len(logged) < len(one) and steps[: len(one)] == one for one in void)
-            self.require(not is_used, "void rounds do not count", "their stores were used")
         # Only this start has fenced the one before it on this disk, which ran the island to then.
         is_unfenced = (
             self.tombstones[last] == {process} and duty.epoch == duty.base.reached.epoch + 1
         )
         if is_unfenced and former.disk is process.disk:
-            kept = process.disk.stores[island]
-            self.require(steps == kept, "no store is rolled back", f"island {island}")
+            is_whole = last.number >= former.synced[last.series]
+            self.require(is_whole, "what its own disk has counts", f"island {island}")
 
     def check_copies(self, names):
         """Some time after a failure, the hosts' disks could withstand the next."""
@@ -163,16 +157,15 @@ class Audit(Store):
             self.require(is_whole, "a checkpoint restores the island", span)
             counted += rounds_of(steps[len(first) :])
             self.require(rounds_of(steps[len(first) :]) == [*span.rounds], "every round runs", span)
-        gaps = island.gaps()
-        named = sorted(counted + [round for gap in gaps for round in gap])
-        self.require(named == rounds_of(steps) == [*range(len(named))], "every round runs", named)
         self.require(
-            all(len(gap) * ROUND_S <= LAG_S + ROUND_S for gap in gaps), "a gap is short", gaps
+            counted == rounds_of(steps) == [*range(len(counted))], "every round runs", counted
         )
         if not island.ended:
             return
         is_stopped = any(msgpack.decode(order.payload)[0] for order in island.orders)
-        self.require(is_stopped or len(named) == self.world.rounds, "every round runs", len(named))
+        self.require(
+            is_stopped or len(counted) == self.world.rounds, "every round runs", len(counted)
+        )
         confirmed = {order.id for order in self.orders if number in order.islands}
         obeyed = orders_of(steps)
         is_once = confirmed <= set(obeyed) and len(set(obeyed)) == len(obeyed)
@@ -185,6 +178,4 @@ class Audit(Store):
             self.require(step in steps, "what was announced counts", shown)
 
     def _is_tombstone(self, name):
-        return name in self.tombstones and self.values[name] == entries.encode(
-            name, entries.Tombstone()
-        )
+        return name in self.tombstones and is_tombstone(name, self.values[name])

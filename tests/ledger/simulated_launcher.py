@@ -31,11 +31,21 @@ async def join(member, start, settings):
     while True:
         try:
             await member.begin(start)
+            await member.prove()
             return await member.enroll()
         except OSError as error:
             if now() > deadline:
                 raise SimulatorError(f"the run's store cannot be used: {error}") from error
         await asyncio.sleep(settings.tick_s)
+
+
+def join_payloads(payloads):
+    whole = {}
+    for payload in filter(None, payloads):
+        for island, (is_whole, steps) in _PAYLOAD.decode(payload).items():
+            was_whole, earlier = (is_whole, ()) if is_whole else whole.get(island, (False, ()))
+            whole[island] = was_whole, earlier + steps
+    return msgpack.encode(whole)
 
 
 async def replay(store, island, span, first):
@@ -119,12 +129,10 @@ class Launcher:
         return self._cramped[island, epoch]
 
     async def _restore(self, island, duty):
-        base, stores = duty.base, self.process.disk.stores
-        logged = await replay(self.store, island, base, base.reached.checkpoint) if base else ()
+        base = duty.base
+        steps = await replay(self.store, island, base, base.reached.checkpoint) if base else ()
         await self.process.awake()
-        steps = stores[island] if duty.own_disk else logged
-        self.audit.restored(self.process, island, duty, logged, steps)
-        stores[island] = steps
+        self.audit.restored(self.process, island, duty)
         self.running[island] = Running(duty.epoch, steps)
 
     async def _step_on(self):
@@ -144,15 +152,14 @@ class Launcher:
             await self.process.awake()
 
     def _cut(self, duties):
-        payload, reports, log = {}, [], self.member.log
+        payload, reports, new, log = {}, [], [], self.member.log
         for island, duty in duties.items():
             one = self.running[island]
             before = one.steps, one.state
             if one.logged < 0:
-                one.first_segment = log.count
+                new.append(one)
             elif log.synced > one.first_segment and one.state != "stopped":
                 self._step(one, duty)
-                self.process.disk.stores[island] = one.steps
             if one.logged >= 0 and before == (one.steps, one.state):
                 continue
             is_whole = one.logged < 0 or self.world.random.random() < 0.2
@@ -167,6 +174,8 @@ class Launcher:
             data = msgpack.encode(payload)
             steps = {island: self.running[island].steps for island in payload}
             self.cuts.append((log.cut(data, reports), now(), len(data), steps))
+            for one in new:
+                one.first_segment = self.cuts[-1][0]
 
     def _step(self, one, duty):
         writer = self.member.id

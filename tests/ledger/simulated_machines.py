@@ -28,14 +28,12 @@ class Disk:
     id: str
     spool: dict = field(default_factory=dict)
     registers: dict = field(default_factory=dict)
-    stores: dict = field(default_factory=dict)  # by island: its steps, as controllers sync them
-    went_back: bool = False
     slow_until: float = 0.0
     is_full: bool = False
     line: str = ""  # as its machine remembers that; a copy has none
 
     def old_copy(self):
-        return Disk(self.id, dict(self.spool), dict(self.registers), dict(self.stores), True)
+        return Disk(self.id, dict(self.spool), dict(self.registers))
 
 
 class Process:
@@ -148,6 +146,18 @@ class SharedStore(Store):
             self._absent[name] = now() + stale_s
         return value
 
+    async def listed(self, series, known):
+        async def effect():
+            return max((one.number + 1 for one in self._values if one.series == series), default=0)
+
+        return await self._process.call("store", effect)
+
+    async def logs(self):
+        async def effect():
+            return {name.series for name in self._values} - {LEDGER}
+
+        return await self._process.call("store", effect)
+
 
 class Observed(Store):
     """Tells the world's audit what a store answers."""
@@ -166,6 +176,12 @@ class Observed(Store):
 
     async def fetch(self, name):
         return self._audit.answered(name, await self._store.fetch(name))
+
+    async def listed(self, series, known):
+        return await self._store.listed(series, known)
+
+    async def logs(self):
+        return await self._store.logs()
 
     async def first_voters(self):
         return await self._store.first_voters()

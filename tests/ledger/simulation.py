@@ -1,6 +1,4 @@
-"""A seeded simulation of whole runs on the product's own code, under faults.
-
-    python tests/ledger/simulation.py FIRST_SEED COUNT [PROCESSES]
+"""A seeded simulation of whole runs on the product's own code, under faults. seeds.py runs it.
 
 A seed draws a store, a fleet and a climate:
 
@@ -15,13 +13,9 @@ import asyncio
 import itertools
 import math
 import random
-import sys
-from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 
-import virtual_time
-from audit import Audit, Violation
-from simulated_launcher import Launcher, join
+from audit import Audit
+from simulated_launcher import Launcher, join, join_payloads
 from simulated_machines import Disk, Observed, Process, SharedStore, Weather
 from virtual_time import now
 
@@ -127,7 +121,11 @@ class World:
             process.answer = store.answer
         capacity = self.capacities[process.host]
         settings = Settings(
-            capacity, len(self.hosts), self.wait_s, backlog_bytes=self.backlog_bytes
+            capacity,
+            len(self.hosts),
+            self.wait_s,
+            backlog_bytes=self.backlog_bytes,
+            join=join_payloads,
         )
         observed = Observed(process, store)
         repairs = self.spawn(self._repair(process))
@@ -372,33 +370,3 @@ class World:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
-
-
-def simulate(seed, climate=None):
-    """Returns the ledger. Raises what was wrong."""
-    return virtual_time.run(World(seed, climate).run())
-
-
-def _tally(seed):
-    world = World(seed)
-    try:
-        ledger = virtual_time.run(world.run())
-    except Exception as error:
-        print(f"seed {seed} ({world.climate}): {error!r}"[:300], flush=True)
-        return Counter({error.invariant if isinstance(error, Violation) else "error": 1})
-    found = Counter([world.climate, *(type(entry).__name__ for entry in ledger.entries)])
-    found["gaps"] = sum(len(island.gaps()) for island in ledger.islands)
-    found["starts"] = len(world.starts)
-    if ledger.verdict and not all(island.ended for island in ledger.islands):
-        found[f"lost islands in {world.climate}"] = 1
-    return found
-
-
-if __name__ == "__main__":
-    first, count, *processes = map(int, sys.argv[1:])
-    with ProcessPoolExecutor(*processes) as pool:
-        total, seeds = Counter(), range(first, first + count)
-        for done, found in enumerate(pool.map(_tally, seeds, chunksize=10), 1):
-            total += found
-            if done % 2000 == 0 or done == count:
-                print(done, "seeds:", dict(sorted(total.items())), flush=True)

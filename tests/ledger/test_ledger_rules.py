@@ -35,7 +35,9 @@ from gridsieve.ledger.entries import (
     Verdict,
 )
 from gridsieve.ledger.folder import FolderSpool, FolderStore
-from gridsieve.ledger.member import Member, Settings, read
+from gridsieve.ledger.log import Log, Report
+from gridsieve.ledger.member import Member, Settings
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.registers import is_quorum
 from gridsieve.ledger.state import Ledger, Refused
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Voter
@@ -106,6 +108,15 @@ def test_an_entry_that_cannot_follow_is_refused_and_changes_nothing(entry, words
     assert repr(vars(ledger)) == before
 
 
+def test_an_entry_of_a_copy_that_went_on_by_itself_is_refused():
+    one, other = ledger_of([4], [10]), ledger_of([4], [10])
+    one.apply(Order(A, "here", [0], b""))
+    other.apply(Order(A, "there", [0], b""))
+    other.apply(later := Order(A, "later", [0], b"", follows=other.head))
+    with pytest.raises(Refused, match="follows other entries"):
+        one.apply(later)
+
+
 def test_islands_pass_over_a_host_that_is_full_until_it_has_ended_one():
     ledger = ledger_of([4, 4, 4], [10, 10, 10])
     ledger.apply(Fence(A, C, 0, []))
@@ -134,7 +145,6 @@ def test_only_the_segments_and_rounds_that_entries_name_count():
         (C, range(5), range(130, 180)),
         (D, range(2), range(180, 200)),
     ]
-    assert island.gaps() == [range(100, 130)]
     ledger.apply(Verdict(D, b""))
     with pytest.raises(Refused, match="has its verdict"):
         ledger.apply(Verdict(D, b"another"))
@@ -254,6 +264,32 @@ def test_hosts_that_leave_lose_nothing_and_nobody_waits_for_them():
     virtual_time.run(leave())
 
 
+@pytest.mark.parametrize(("sync_s", "write_s"), [(0.35, 0), (0, 0.4), (0, 1.0), (3.0, 0)])
+def test_cuts_share_segments_so_that_a_slow_disk_or_store_is_kept_up_with(sync_s, write_s):
+    async def create(_, value):
+        return await asyncio.sleep(write_s, value)
+
+    async def forever(step):
+        while True:
+            await step()
+
+    async def run():
+        spool = mock.AsyncMock(save=lambda *_: asyncio.sleep(sync_s))
+        log = Log(A, Ledger(), mock.Mock(create=create), spool, 1 << 20, b"".join)
+        tasks = [asyncio.create_task(forever(step)) for step in (log.sync_next, log.publish_next)]
+        rounds = 0
+        for _ in range(400):  # a cell cuts even while its time waits
+            rounds += log.has_room()
+            log.cut(b"rows", [Report(0, 0, rounds, 0, True)])
+            assert log.count - log.confirmed <= 3
+            await asyncio.sleep(0.25)
+        for task in tasks:
+            task.cancel()
+        return rounds
+
+    assert virtual_time.run(run()) >= (400 if sync_s < 1 else 80)
+
+
 @pytest.mark.parametrize("count", [2, 3, 6])
 def test_every_host_can_be_replaced_in_turn_and_each_segment_can_still_be_read(count):
     async def replace_all():
@@ -349,7 +385,7 @@ CONTENT = msgpack.decode(START[8:])[2]
         (START.replace(b"one", b"two"), "damaged"),
         (entries.encode(Name(LEDGER, 1), Start(A, {}, [4])), "a copy of ledger/1"),
         (entries.encode(Name(LEDGER, 0), Join(A, VOTER, 1)), "impossible"),
-        (sealed(msgpack.encode((2, [LEDGER, 0], CONTENT))), "version 2"),
+        (sealed(msgpack.encode((3, [LEDGER, 0], CONTENT))), "version 3"),
         (sealed(msgpack.encode((1, ["../x", 0], CONTENT))), "cannot be read"),
         (sealed(msgpack.encode((1, [LEDGER, 0], CONTENT | {"author": "../x"}))), "cannot be read"),
         (sealed(msgpack.encode((1, [LEDGER, 0], CONTENT | {"sizes": [0]}))), "cannot be read"),

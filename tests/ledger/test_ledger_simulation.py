@@ -9,9 +9,9 @@ import fleets
 import pytest
 import virtual_time
 from audit import Violation
-from simulation import simulate
+from seeds import simulate
 
-from gridsieve.ledger import hosts
+from gridsieve.ledger import hosts, proof
 from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Log
 from gridsieve.ledger.member import Member
@@ -26,10 +26,14 @@ def test_every_invariant_holds_and_a_verdict_comes(first):
         try:
             entered.update(type(entry).__name__ for entry in simulate(seed).entries)
         except Exception as error:
-            error.add_note(f"python tests/ledger/simulation.py {seed} 1")
+            error.add_note(f"python tests/ledger/seeds.py {seed} 1")
             raise
     assert min(entered[kind] for kind in ("Fence", "Order", "Break", "Takeover", "Verdict")) > 80
     assert entered["ChangeVoters"] > 10
+
+
+def test_no_damaged_store_passes_for_a_whole_one():
+    assert 5 < sum(simulate(seed, "restored").verdict is not None for seed in range(30)) < 25
 
 
 def test_an_heir_that_fences_as_a_watcher_publishes_its_disk_too():
@@ -70,8 +74,7 @@ BUGS = {
     ),
     "a fence is entered without its tombstone": (
         "a fenced writer confirms nothing", "shared", Member, "_fence",
-        "await entomb(self._store, writer.id, length)",
-        "(length, []) if writer is not self._writer else None",
+        "await entomb(store, name, ledger.head)", "True",
     ),
     "an heir begins from the epoch before the last": (
         "one owner for each round", "shared",
@@ -85,12 +88,9 @@ BUGS = {
     "a verdict does not wait for vacant islands": (
         "every round runs", "shared", Ledger, "is_over", "and not self.vacant ", "",
     ),
-    "a host uses its stores although it was fenced": (
-        "void rounds do not count", "shared", Member, "duties",
-        "self._on_disk.get(number) == last", "number in self._on_disk",
-    ),
     "an heir does not publish what is on its disk": (
-        "no store is rolled back", "shared", Member, "_fence", "value is not None", "False",
+        "what its own disk has counts", "shared", Member, "_fence",
+        "self._spooled.get(name)", "None",
     ),
     "a segment is published before it is synced": (
         "synced locally first", "shared", Log, "sync_next",
@@ -121,6 +121,20 @@ BUGS = {
     "a break is entered before its segment is confirmed": (
         "what was announced counts", "shared", Log, "cut", "self._room -=",
         "self.to_enter += [(r._replace(state='running'), p, 0) for r, p in told]; self._room -=",
+    ),
+    "a hole is taken for a log's end": (
+        "no log ends at a hole", "restored", proof, "log_length",
+        "await store.listed(writer.id, length)", "0",
+    ),
+    "a hole is taken for the ledger's end": (
+        "no entry is replaced", "restored", proof, "read_all", "len(ledger) < listed or ", "",
+    ),
+    "a log that the ledger does not know is passed over": (
+        "no log is forgotten", "restored", proof, "read_all", ">= logs", ">= set()",
+    ),
+    "a log may follow other entries than the ledger has": (
+        "what counts follows from the ledger", "restored", proof, "last_of",
+        "not ledger.has_passed(last.follows)", "False",
     ),
     "a silent writer is never fenced": (
         "a verdict comes", "shared", Pulse, "see", "length != self.length", "True",

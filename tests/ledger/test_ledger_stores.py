@@ -102,6 +102,20 @@ def test_the_length_of_a_series_is_found_from_any_point(specs):
     asyncio.run(check())
 
 
+@pytest.mark.parametrize("specs", ["folder", "bucket"], indirect=True)
+def test_a_listing_shows_what_lies_beyond_a_hole(specs):
+    async def check():
+        async with clients(specs[:1]) as ((store,), _):
+            await store.create(FIRST, b"x")
+            assert (await store.listed(SERIES, 0), await store.logs()) == (0, set())
+            for number in (0, 1, 2, 3, 4, 5, 7, 12):
+                await store.create(Name(SERIES, number), b"x")
+            assert {await store.listed(SERIES, known) for known in (0, 6, 8, 11)} == {13}
+            assert await store.logs() == {SERIES}
+
+    asyncio.run(check())
+
+
 def test_processes_that_race_and_are_killed_are_all_told_the_same(specs, children):
     count, told = 120, defaultdict(set)
     running = [children.start("race", spec | {"count": count}) for spec in specs]

@@ -15,10 +15,11 @@ from log_rigs import ANOTHER, RUN, life, pair
 from gridsieve.errors import InputError, MachineError
 from gridsieve.ledger import entries
 from gridsieve.ledger.folder import FolderStore
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.state import Ledger, Span
 from gridsieve.ledger.store import LEDGER, Damaged, Name, Voter
 from gridsieve.records import log
-from gridsieve.records.mirror import Mirror, read_ledger
+from gridsieve.records.mirror import Mirror, longest_ledger, read_ledger
 from gridsieve.records.payload import Payload
 from gridsieve.records.segment import Segment, SegmentKey
 
@@ -197,3 +198,43 @@ def test_an_hours_segments_take_about_a_megabyte_of_memory(tmp_path, monkeypatch
         most = asyncio.run(keep(Mirror(tmp_path, None), named))
         tracemalloc.stop()
         assert most < 1.25e6
+
+
+def test_a_store_that_is_an_old_copy_gets_what_the_folder_has_beyond_it(tmp_path):
+    named = [*map(entry, range(3)), *map(segment, range(9))]
+    create(Mirror(tmp_path / "own", FolderStore(tmp_path / "store")), *named)
+    create(old := FolderStore(tmp_path / "old"), *named[:2], *named[3:5])
+    mirror, ledger = Mirror(tmp_path / "own", old), Ledger()
+    asyncio.run(read(mirror, ledger))
+    asyncio.run(mirror.mend(ledger))
+    assert ledger.entries == ENTRIES
+    assert [asyncio.run(old.get(name)) for name, _ in named] == [value for _, value in named]
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda path: flip(path, 100)])
+def test_a_segment_that_the_store_has_lost_is_put_back_from_the_folder(tmp_path, harm):
+    mirror = Mirror(tmp_path / "own", store := FolderStore(tmp_path / "store"))
+    create(mirror, entry(0), *map(segment, range(5)))
+    name, value = segment(2)
+    harm(Path(store.where(name)))
+    assert asyncio.run(mirror.fetch(name)) == asyncio.run(store.get(name)) == value
+
+
+@pytest.mark.parametrize("shown_by", ["its ledger", "its log"])
+def test_two_copies_that_both_went_on_are_never_taken_for_one_run(tmp_path, shown_by):
+    one, other = tmp_path / "one", tmp_path / "other"
+    create(Mirror(one, None), *map(entry, range(3)))
+    create(Mirror(other, None), *map(entry, range(2)))
+
+    def longest():
+        return longest_ledger({place: read_ledger(place) for place in (other, one)})
+
+    assert longest().entries == ENTRIES
+    (fork := read_ledger(other)).apply(entries.Strand(RUN, RUN))
+    if shown_by == "its ledger":
+        create(Mirror(other, None), (Name(LEDGER, 2), fork.values[2]))
+    else:
+        name = Name(RUN, 0)
+        create(Mirror(other, None), (name, entries.encode(name, entries.Tombstone(fork.head))))
+    with pytest.raises(InputError, match="went on by itself"):
+        longest()

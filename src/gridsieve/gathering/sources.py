@@ -21,7 +21,7 @@ from gridsieve.records.faults import LOSSY_DISKS
 from gridsieve.records.history import History
 from gridsieve.records.info import LEDGER_FORMAT, PublicKeys, RunInfo, saved_info
 from gridsieve.records.mark import Mark, difference
-from gridsieve.records.mirror import read_ledger
+from gridsieve.records.mirror import longest_ledger, read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import lacking
 from gridsieve.runfolder import manifest, names
@@ -35,7 +35,7 @@ class Sources:
     def __init__(self, places: list[Path], mark: Mark, entries: log.Index) -> None:
         self.folders, self.mark, self.outlines = places, mark, Outlines.of_all(entries)
         self.ledgers = {folder: read_ledger(folder) for folder in places}
-        self.ledger = max(self.ledgers.values(), key=len)
+        self.ledger = longest_ledger(self.ledgers)
         gathered = list(filter(None, map(saved_info, (places[0], *draft.waiting(places[0])))))
         told = self.outlines.start or next(iter(gathered), None)
         self.engine = told.engine if told else "live"

@@ -6,6 +6,7 @@ in each *epoch*, and a round counts once it is in a segment that the store has c
 
     store, entries      names, and what is written under them
     state, placement    what the entries add up to, and where islands go; no I/O
+    proof               how a reader notices a hole, a fork or an old copy
     log, watch, member  one writer's part in the protocol
     folder, bucket      stores on a file system and in S3
     registers, hosts    the store on the hosts' own disks, with ``disk`` and ``transport``

@@ -8,7 +8,7 @@ from datetime import timedelta
 
 from gridsieve.errors import InputError
 from gridsieve.ledger.detached import detached
-from gridsieve.ledger.store import Name, Store
+from gridsieve.ledger.store import Name, Store, length_of, logs_among
 
 try:
     from obstore.exceptions import AlreadyExistsError, BaseError
@@ -17,6 +17,7 @@ except ImportError:
     raise InputError("a store in S3 needs obstore. Install gridsieve[s3]") from None
 
 _SERVERS_WORDS = re.compile(r"<Message>([^<]{1,200})</Message>")
+_PAGE = 1000  # keys, as S3 lists them
 _WRITE_S, _WRITE_BYTES = 6.0, 1 << 20  # a write may take so long, and again for so many bytes
 
 
@@ -50,6 +51,26 @@ class BucketStore(Store):
     async def shrink(self, name: Name, value: bytes) -> None:
         with self._failing():
             await detached(self._bucket.put, str(name), value, use_multipart=False)
+
+    async def listed(self, series: str, known: int) -> int:
+        return await detached(self._listed, series, known)
+
+    async def logs(self) -> set[str]:
+        with self._failing():
+            found = await detached(self._bucket.list_with_delimiter)
+        return logs_among(found["common_prefixes"])
+
+    def where(self, name: Name) -> str:
+        return f"{self._url.rstrip('/')}/{name}"
+
+    def _listed(self, series: str, known: int) -> int:
+        """Keys sort as text. So it takes a page from ``known`` on, and one for a digit more."""
+        keys: list[str] = []
+        with self._failing():
+            for after in known, 10 ** (len(str(known)) - 1):
+                pages = self._bucket.list(series, offset=f"{series}/{after}", chunk_size=_PAGE)
+                keys += (one["path"] for one in next(pages, ()))
+        return length_of(key.rpartition("/")[2] for key in keys)
 
     def _has(self, name: Name) -> bool:
         with self._failing(), suppress(FileNotFoundError):

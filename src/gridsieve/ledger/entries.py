@@ -12,7 +12,7 @@ from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from gridsieve.errors import InputError
 from gridsieve.ledger.store import LEDGER, Count, Damaged, Name, Voter, WriterId
 
-VERSION: Final = 1
+VERSION: Final = 2  # the first has no digests, and is read too
 MAGIC = b"GSLG"
 _LEAD = len(MAGIC) + 4
 
@@ -33,13 +33,23 @@ class Progress(Struct, frozen=True, array_like=True):
     orders: Count  # how many of the island's orders have been obeyed, in all epochs
 
 
+class Head(Struct, frozen=True, array_like=True):
+    """A ledger's first so many entries."""
+
+    entries: Count = 0
+    digest: bytes = b""
+
+
 class Segment(Struct, frozen=True, tag=True):
     progress: list[Progress]
     payload: bytes
+    follows: Head = Head()  # all that its writer knew
 
 
 class Tombstone(Struct, frozen=True, tag=True):
     """It takes the place of a log's next segment, so the log can never grow again."""
+
+    follows: Head = Head()
 
 
 class Placement(Struct, frozen=True, array_like=True):
@@ -48,7 +58,11 @@ class Placement(Struct, frozen=True, array_like=True):
     helpers: list[WriterId] = []  # they run some of its controllers, and the owner logs for them
 
 
-class _Entry(Struct, frozen=True, tag=True):
+class _Chained(Struct, frozen=True, tag=True, kw_only=True):
+    follows: Head = Head()  # all entries before it
+
+
+class _Entry(_Chained, frozen=True):
     author: WriterId
 
 
@@ -88,6 +102,7 @@ class Break(_Entry, frozen=True):
     promise: str
     round: Count
     payload: bytes = b""
+    end: Count = 0  # so many of its author's segments were confirmed
 
 
 class Release(_Entry, frozen=True):
@@ -186,14 +201,17 @@ def decode_segment(name: Name, value: bytes) -> Segment | Tombstone:
     return _decode(name, value, _SEGMENT)
 
 
+def is_intact(value: bytes) -> bool:
+    return value[:_LEAD] == _lead(memoryview(value)[_LEAD:])
+
+
 def _decode(name: Name, value: bytes, decoder: "msgpack.Decoder[Content]") -> Content:
     name.check_size(len(value))
-    body = memoryview(value)[_LEAD:]
-    if value[:_LEAD] != _lead(body):
+    if not is_intact(value):
         raise Damaged(f"{name} in the store is damaged, or was not written by gridsieve")
     try:
-        version, written_as, content = _ENVELOPE.decode(body)
-        if version != VERSION:
+        version, written_as, content = _ENVELOPE.decode(memoryview(value)[_LEAD:])
+        if not 1 <= version <= VERSION:
             raise InputError(f"the store has version {version}, and this gridsieve reads {VERSION}")
         if written_as != name:
             raise Damaged(f"{name} in the store is a copy of {written_as}")

@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from gridsieve.ledger.detached import detached
-from gridsieve.ledger.store import LEDGER, Damaged, Name, Store
+from gridsieve.ledger.store import LEDGER, Damaged, Name, Store, length_of, logs_among
 from gridsieve.system import folders
 
 _PER_FOLDER = 10_000  # names, so that a month's log does not slow a file system down
@@ -37,6 +37,20 @@ class FolderStore(Store):
 
     async def shrink(self, name: Name, value: bytes) -> None:
         await detached(self._shrink, name, value)
+
+    async def listed(self, series: str, known: int) -> int:
+        return await detached(self._listed, series)
+
+    async def logs(self) -> set[str]:
+        return logs_among(await detached(_names_in, self._root))
+
+    def where(self, name: Name) -> str:
+        return str(self._root.joinpath(*_parts(name), str(name.number)))
+
+    def _listed(self, series: str) -> int:
+        parts = sorted(_names_in(self._root / series), key=lambda part: -length_of([part]))
+        lengths = (length_of(_names_in(self._root / series / part)) for part in parts)
+        return next(filter(None, lengths), 0)
 
     def _shrink(self, name: Name, value: bytes) -> None:
         with self._folder(name, make=False) as folder, _draft(folder, value) as draft:
@@ -84,7 +98,7 @@ class FolderStore(Store):
             with suppress(OSError):
                 os.close(os.open(self._root.parent, os.O_RDONLY | os.O_DIRECTORY))
         is_first = name.number == 0, name.number % _PER_FOLDER == 0
-        path = self._root.joinpath(*_parts(name), str(name.number))
+        path = self.where(name)
         with ExitStack() as exits:
             try:
                 folder = os.open(self._root, os.O_RDONLY | os.O_DIRECTORY)
@@ -101,11 +115,17 @@ class FolderStore(Store):
             except OSError as error:
                 if error.errno in (errno.ELOOP, errno.ENOTDIR):
                     raise Damaged(f"{path}: a link or a file is in the way of this") from None
-                raise OSError(error.errno, error.strerror, str(path)) from None
+                raise OSError(error.errno, error.strerror, path) from None
 
 
 def _parts(name: Name) -> tuple[str, str]:
     return name.series, str(name.number // _PER_FOLDER)
+
+
+def _names_in(folder: Path) -> list[str]:
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return os.listdir(folder)
+    return []
 
 
 @contextmanager

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gridsieve.errors import Superseded
-from gridsieve.ledger import placement
+from gridsieve.ledger import placement, proof
 from gridsieve.ledger.entries import (
     Abandon,
     Break,
@@ -33,13 +33,33 @@ from gridsieve.ledger.entries import (
     Start,
     Strand,
     Takeover,
+    Tombstone,
     Verdict,
     decode_segment,
     encode,
 )
-from gridsieve.ledger.log import BACKLOG_BYTES, Log, Report, Spool, entomb, is_ended
+from gridsieve.ledger.log import (
+    BACKLOG_BYTES,
+    HELD_S,
+    Joiner,
+    Log,
+    Report,
+    Spool,
+    entomb,
+    read_segment,
+)
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.state import Ledger, Span, Writer
-from gridsieve.ledger.store import LEDGER, Damaged, KeepersGone, Name, NoMajority, Store, Voter
+from gridsieve.ledger.store import (
+    LEDGER,
+    Damaged,
+    Inconsistent,
+    KeepersGone,
+    Name,
+    NoMajority,
+    Store,
+    Voter,
+)
 from gridsieve.ledger.watch import Pulse, Watch
 
 _LOOKS = 30  # at another writer's log within the wait, unless a tick is longer
@@ -53,6 +73,7 @@ class Settings:
     wait_s: float = 30.0  # for a silent writer, while the store answers
     tick_s: float = 0.25  # between two looks at the store
     backlog_bytes: int = BACKLOG_BYTES
+    join: Joiner = b"".join
     index: int = 0  # these two are for its ``Join``
     name: str = ""
 
@@ -62,20 +83,9 @@ class Duty(NamedTuple):
 
     epoch: int
     base: Span | None  # where it left off. Its state is in the segments from that checkpoint on.
-    # Whether the controllers' stores on this disk go on from there. If not, they are void.
-    own_disk: bool
     helpers: list[str]
     orders: list[Order]
     is_wanted: bool  # by another host, so it is to be reported as stopped
-
-
-async def read(store: Store, ledger: Ledger) -> None:
-    """Catch up with the store, as far as that shows."""
-    while ledger.verdict is None:
-        number = len(ledger)
-        if (value := await store.get(Name(LEDGER, number))) is None:
-            return
-        ledger.learn(number, value)
 
 
 class Member:
@@ -85,7 +95,8 @@ class Member:
         self, id: str, me: Voter, settings: Settings, ledger: Ledger, store: Store, spool: Spool
     ) -> None:
         self.id, self.me, self.ledger = id, me, ledger
-        self.log = Log(self.id, store, spool, settings.backlog_bytes)
+        held_s = min(HELD_S, settings.wait_s / 3)  # so that no host passes for silent by that
+        self.log = Log(self.id, ledger, store, spool, settings.backlog_bytes, settings.join, held_s)
         self.trouble: OSError | None = None  # why the last segment could not be published
         self.entry_trouble: OSError | None = None  # why the last entry could not be made
         self._entry_failed_at = -math.inf
@@ -94,7 +105,6 @@ class Member:
         self._look_s = max(settings.tick_s, settings.wait_s / _LOOKS)
         self._watch = Watch(_QUIET_LOOKS * self._look_s)
         self._spooled: dict[Name, bytes] = {}  # by earlier starts on this disk
-        self._on_disk: dict[int, tuple[int, int, str]] = {}  # their last epoch, segment and writer
         self.answered_s = 0.0  # the time since joining in which the store has answered
         self._confirmed_at = -math.inf  # its last segment
         self._has_relieved = self._is_leaving = self._has_company = False
@@ -102,10 +112,25 @@ class Member:
     async def begin(self, start: Start) -> None:
         """Enter this as entry 0, unless there is one. After an ``OSError``, call it again."""
         ledger = self.ledger
-        await read(self._store, ledger)
+        await proof.read_all(self._store, ledger)
         if not ledger.entries:
             first = replace(start, voters=await self._store.first_voters())
             await self._append(lambda: None if ledger.entries else first)
+
+    async def prove(self) -> None:
+        """Before ``enroll``, whose entry could take the place of a lost one.
+
+        It checks this host's logs. Each of the others is checked before it is fenced.
+        """
+        store, ledger = self._store, self.ledger
+        await proof.read_all(store, ledger)
+        for writer in ledger.on_host(self.me.host) if ledger.verdict is None else ():
+            try:
+                await proof.last_of(store, ledger, writer, await proof.log_length(store, writer))
+            except Inconsistent:
+                raise
+            except (Damaged, NoMajority):  # that costs only its islands
+                pass
 
     async def enroll(self) -> None:
         """Join a run that has begun, unless it has its verdict. Likewise after an ``OSError``."""
@@ -144,11 +169,9 @@ class Member:
         for number in sorted(self._writer.owns if self._writer.live else ()):
             island = self.ledger.islands[number]
             base = island.spans[-1] if island.spans else None
-            last = base and (base.reached.epoch, base.end - 1, base.writer)
-            own_disk = last is not None and self._on_disk.get(number) == last
             is_wanted = island.successor is not None
             duties[number] = Duty(
-                island.epoch, base, own_disk, [*island.helpers], [*island.orders], is_wanted
+                island.epoch, base, [*island.helpers], [*island.orders], is_wanted
             )
         return duties
 
@@ -219,6 +242,7 @@ class Member:
     def leave(self) -> None:
         """After the last cut. Once all is saved, the writer fences itself, and ``run`` raises."""
         self._is_leaving = True
+        self.log.hurry()
         self.log.has_news.set()
 
     @property
@@ -237,17 +261,11 @@ class Member:
                 segment = decode_segment(name, value)
                 if name.series in self.ledger.writers and isinstance(segment, Segment):
                     self._spooled[name] = value
-                    for progress in segment.progress:
-                        found = progress.epoch, name.number, name.series
-                        known = self._on_disk.get(progress.island, found)
-                        self._on_disk[progress.island] = max(found, known)
 
     async def _tidy(self) -> None:
-        """A fenced writer's last segment stays, since it tells what the stores here go on from."""
-        for name in sorted(self._spooled, key=lambda name: name.number):
+        for name in list(self._spooled):
             if self.ledger.writers[name.series].end is not None:
-                if Name(name.series, name.number + 1) in self._spooled:
-                    await self._spool.drop(name)
+                await self._spool.drop(name)
                 del self._spooled[name]
 
     async def _append(self, next_entry: Callable[[], Entry | None]) -> None:
@@ -260,7 +278,7 @@ class Member:
             while (entry := next_entry()) is not None:
                 self.ledger.check(entry)
                 name = Name(LEDGER, len(self.ledger))
-                value = encode(name, entry)
+                value = encode(name, replace(entry, follows=self.ledger.head))
                 began = _now()
                 try:
                     standing = await self._store.create(name, value)
@@ -380,11 +398,14 @@ class Member:
             if ledger.is_current(author, progress):
                 for breach in report.breaches:
                     if breach.promise not in ledger.islands[report.island].breaks:
-                        return Break(author, report.island, *breach)
+                        return Break(author, report.island, *breach, end)
                 if self._closes(report, progress):
                     closing = (one for one in reports if one[2] == end and self._closes(*one[:2]))
-                    alike = [new for its, new, _ in closing if its.state == report.state]
-                    return (End if report.state == "ended" else Release)(author, end, alike)
+                    alike = {
+                        its.island: new for its, new, _ in closing if its.state == report.state
+                    }
+                    kind = End if report.state == "ended" else Release
+                    return kind(author, end, list(alike.values()))
             reports.popleft()
         return None
 
@@ -408,33 +429,45 @@ class Member:
         await asyncio.sleep(self._look_s)
 
     async def _look_at(self, writer: Writer, pulse: Pulse) -> None:
-        wait_s = self._settings.wait_s
+        wait_s, ledger = self._settings.wait_s, self.ledger
+        as_of = len(ledger)
         try:
             pulse.see(length := await self._store.length(writer.id, pulse.length or 0))
-            if pulse.silent_s >= wait_s and not await self._fence(writer, length):
-                pulse.see(length + 1)  # the reads were out of date
-        except (NoMajority, Damaged):
+            if pulse.silent_s >= wait_s:
+                pulse.see(await self._fence(writer, length))  # the reads may have been out of date
+        except (NoMajority, Damaged, FileNotFoundError):
             if pulse.silent_s >= 2 * wait_s:
-                strand = Strand(self.id, writer.id)
-                await self._append_own(lambda: strand if writer.live else None)
+                strand = Strand(self.id, writer.id)  # unless an entry turns up that its log needs
+                await self._append_own(
+                    lambda: strand if writer.live and len(ledger) == as_of else None
+                )
 
     async def _succeed(self, writer: Writer) -> None:
         with suppress(Damaged):  # it is silent too, and so will be stranded
             length = await self._store.length(writer.id)
-            while writer.end is None and not await self._fence(writer, length):
-                length += 1
+            while writer.end is None and length < (length := await self._fence(writer, length)):
+                pass
 
-    async def _fence(self, writer: Writer, length: int) -> bool:
-        """False if its log is longer. What it has left on this disk is published first."""
-        value = self._spooled.get(name := Name(writer.id, length))
-        if value is not None and not await is_ended(self._store, writer.id, length):
-            await self._store.create(name, value)
-            return False
-        if (found := await entomb(self._store, writer.id, length)) is None:
-            return False
-        fence = Fence(self.id, writer.id, *found)
+    async def _fence(self, writer: Writer, length: int) -> int:
+        """Unless its log is longer: it returns the length that it has found.
+
+        What the writer has left on this disk is published first.
+        """
+        store, ledger, name = self._store, self.ledger, Name(writer.id, length)
+        if (found := await proof.log_length(store, writer, length)) > length:
+            return found
+        end, last = length, await proof.last_of(store, ledger, writer, length)
+        if isinstance(last, Tombstone):
+            end -= 1
+            last = await read_segment(store, Name(writer.id, end - 1)) if end else None
+        elif (value := self._spooled.get(name)) is not None:
+            await store.create(name, value)
+            return length + 1
+        elif not await entomb(store, name, ledger.head):
+            return length + 1
+        fence = Fence(self.id, writer.id, end, last.progress if last else [])
         await self._append_own(lambda: fence if writer.end is None else None)
-        return True
+        return length
 
 
 async def _each(steps: Iterable[Awaitable[None]]) -> None:

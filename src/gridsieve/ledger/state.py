@@ -3,6 +3,7 @@
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from hashlib import blake2b
 from itertools import chain
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from gridsieve.ledger.entries import (
     End,
     Entry,
     Fence,
+    Head,
     Join,
     Note,
     Order,
@@ -26,11 +28,13 @@ from gridsieve.ledger.entries import (
     Takeover,
     Verdict,
     decode_entry,
+    encode,
 )
-from gridsieve.ledger.store import Damaged, Voter
+from gridsieve.ledger.store import LEDGER, Damaged, Name, Voter
 
 VOTERS = 5  # on an entry
 KEEPERS = 3  # the voters on a segment
+_DIGEST_BYTES = 12
 
 
 class Refused(InputError):
@@ -70,12 +74,6 @@ class Island:
     def is_over(self) -> bool:
         return self.ended or self.abandoned
 
-    def gaps(self) -> list[range]:
-        """The rounds without rows, where a host went on from stores that were ahead of its log."""
-        ends = [0, *(span.rounds.stop for span in self.spans)]
-        gaps = (range(end, span.rounds.start) for end, span in zip(ends, self.spans, strict=False))
-        return [gap for gap in gaps if gap]
-
 
 @dataclass
 class Writer:
@@ -83,6 +81,7 @@ class Writer:
     joined: int  # the number of that entry
     live: bool = True  # neither fenced nor stranded
     end: int | None = None  # the number of its tombstone, once it is fenced
+    named: int = 0  # so many of its segments are confirmed, by the entries
     owns: set[int] = field(default_factory=set)
     helps: set[int] = field(default_factory=set)
     full_with: set[int] = field(default_factory=set)  # the islands that it ran when it declined any
@@ -124,6 +123,8 @@ class Ledger:
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
+        self.values: list[bytes] = []  # the same, as the store has them
+        self._heads = [Head()]  # by the number of entries
         self.islands: list[Island] = []
         self.writers: dict[str, Writer] = {}
         self.orders: dict[str, Order] = {}
@@ -141,6 +142,14 @@ class Ledger:
         first = self.entries[0]
         assert isinstance(first, Start)
         return first
+
+    @property
+    def head(self) -> Head:
+        return self._heads[-1]
+
+    def has_passed(self, head: Head) -> bool:
+        """Whether this ledger begins with those entries."""
+        return self._heads[head.entries : head.entries + 1] == [head]
 
     def is_live(self, writer: str) -> bool:
         return writer in self.writers and self.writers[writer].live
@@ -183,9 +192,12 @@ class Ledger:
         if (objection := self._objection(entry)) is not None:
             raise Refused(objection)
 
-    def apply(self, entry: Entry) -> None:
+    def apply(self, entry: Entry, value: bytes = b"") -> None:
         self.check(entry)
         voters = self.voters[-1]
+        if isinstance(entry, Break | Release | End):
+            author = self.writers[entry.author]
+            author.named = max(author.named, entry.end)
         match entry:
             case Start():
                 self.islands = [Island(size) for size in entry.sizes]
@@ -222,6 +234,9 @@ class Ledger:
                 voters = entry.voters
             case Verdict():
                 self.verdict = entry
+        self.values.append(value or encode(Name(LEDGER, len(self)), entry))
+        digest = blake2b(self.head.digest + self.values[-1], digest_size=_DIGEST_BYTES).digest()
+        self._heads.append(Head(len(self.values), digest))
         self.entries.append(entry)
         self.voters.append(voters)
 
@@ -229,7 +244,7 @@ class Ledger:
         """Apply what a store holds, unless that has been done meanwhile."""
         if number == len(self):
             try:
-                self.apply(decode_entry(number, value))
+                self.apply(decode_entry(number, value), value)
             except Refused as error:
                 raise Damaged(f"entry {number} of the ledger is impossible: {error}") from None
 
@@ -244,6 +259,8 @@ class Ledger:
     def _objection(self, entry: Entry) -> str | None:
         if self.verdict is not None:
             return "the run has its verdict"
+        if entry.follows.entries and entry.follows != self.head:
+            return "it follows other entries, as in a copy of the run that went on by itself"
         if isinstance(entry, Start):
             return "the run has begun" if self.entries else None
         if not self.entries:

@@ -25,6 +25,10 @@ class Damaged(InputError):
     """What a store holds under a name is nothing that a writer of this run can have put there."""
 
 
+class Inconsistent(Damaged):
+    """The parts of a history do not belong together, as those of two copies that both went on."""
+
+
 class NoMajority(ConnectionError):
     """Too few of the disks that decide a name answer. They may be gone for good."""
 
@@ -54,6 +58,15 @@ class Name(Struct, frozen=True, array_like=True):
         limit = LARGEST_ENTRY if self.series == LEDGER else LARGEST_SEGMENT
         if size > limit:
             raise Damaged(f"{self} has {size} bytes, which is over the limit of {limit >> 20} MiB")
+
+
+def logs_among(names: Iterable[str]) -> set[str]:
+    return {name for name in names if re.fullmatch(_ID, name)}
+
+
+def length_of(numbers: Iterable[str]) -> int:
+    """One more than the highest. Whatever is no number is passed over."""
+    return max((int(one) + 1 for one in numbers if re.fullmatch("[0-9]{1,14}", one)), default=0)
 
 
 # In place of a host's disk, if the run is kept in its one host's folder, or in a shared store.
@@ -96,8 +109,27 @@ class Store(ABC):
     async def fetch(self, name: Name) -> bytes:
         """The value of a name that is known to have one."""
         if (value := await self.get(name)) is None:
-            raise FileNotFoundError(f"the store does not show {name}")
+            raise self.lack(name)
         return value
+
+    async def listed(self, series: str, known: int) -> int:
+        """One more than the highest number that a listing shows, if that is beyond ``known``.
+
+        Only a store whose files can be lost or copied one by one needs this, and ``logs``.
+        """
+        return 0
+
+    async def logs(self) -> set[str]:
+        """The writers of which a listing shows anything."""
+        return set()
+
+    def where(self, name: Name) -> str:
+        """For messages."""
+        return f"{name} in the store"
+
+    def lack(self, name: Name) -> Exception:
+        """The error for a name that must have a value, and shows none. That may be out of date."""
+        return FileNotFoundError(f"{self.where(name)} is missing")
 
     async def shrink(self, name: Name, value: bytes) -> None:
         """Put in a confirmed segment's place the same without some rows, to free their room.

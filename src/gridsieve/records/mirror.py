@@ -9,29 +9,41 @@ import asyncio
 import os
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from heapq import merge
 from itertools import count, groupby, islice
+from operator import itemgetter
 from pathlib import Path
 from threading import Lock
 from typing import NamedTuple, ParamSpec, TypeVar
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from gridsieve.errors import InputError, MachineError
+from gridsieve.ledger import proof
 from gridsieve.ledger.entries import (
     MAGIC,
-    Entry,
     Segment,
     Tombstone,
     decode_entry,
     decode_segment,
     encode,
+    is_intact,
 )
-from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import LEDGER, OWN_DISK_S, Damaged, Name, Store, Voter
+from gridsieve.ledger.state import Ledger, Writer
+from gridsieve.ledger.store import (
+    LEDGER,
+    OWN_DISK_S,
+    Damaged,
+    Inconsistent,
+    Name,
+    NoMajority,
+    Store,
+    Voter,
+)
 from gridsieve.records import log
 from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER
@@ -55,15 +67,17 @@ class _Filed(NamedTuple):
     frames: list[log.LogEntry]
     receipt: log.LogEntry
 
+    def rest(self) -> Segment | Tombstone:
+        return msgpack.decode(self.receipt.packed_outline(), type=_Receipt).rest
+
     def content(self) -> Segment | Tombstone:
-        rest = msgpack.decode(self.receipt.packed_outline(), type=_Receipt).rest
-        if isinstance(rest, Tombstone):
+        if isinstance(rest := self.rest(), Tombstone):
             return rest
         frames, outcomes = (
             [one.frame() for one in self.frames],
             Payload.decode(rest.payload).outcomes,
         )
-        return Segment(rest.progress, Payload(frames, outcomes).encode())
+        return replace(rest, payload=Payload(frames, outcomes).encode())
 
 
 class Mirror(Store):
@@ -98,7 +112,18 @@ class Mirror(Store):
         return value
 
     async def fetch(self, name: Name) -> bytes:
-        return await (self._inner.fetch(name) if self._inner else super().fetch(name))
+        """A segment that the store has lost is put back, if this folder has it."""
+        if (inner := self._inner) is None:
+            return await super().fetch(name)
+        try:
+            value = await inner.fetch(name)
+        except (FileNotFoundError, NoMajority) as error:
+            if (copy := await self._do(self._copy_of, name)) is None:
+                raise
+            return copy if isinstance(error, NoMajority) else await inner.create(name, copy)
+        if not is_intact(value) and (copy := await self._do(self._copy_of, name)):
+            await inner.shrink(name, value := copy)
+        return value
 
     async def has(self, name: Name) -> bool:
         if self._inner is None:
@@ -109,6 +134,44 @@ class Mirror(Store):
         if self._inner is None:
             return await self._do(self._length, series)
         return await self._inner.length(series, known)
+
+    async def listed(self, series: str, known: int) -> int:
+        return await self._inner.listed(series, known) if self._inner else 0
+
+    async def logs(self) -> set[str]:
+        return await self._inner.logs() if self._inner else {*await self._do(_ends, self._folder)}
+
+    def where(self, name: Name) -> str:
+        if self._inner is not None:
+            return self._inner.where(name)
+        if name.series == LEDGER:
+            return f"entry {name.number} of {_ledger_file(self._folder)}"
+        return f"segment {name.number} of {self._folder / FOLDER}/{int(name.series, 16)}-*.log"
+
+    def lack(self, name: Name) -> Exception:
+        error = super().lack(name)
+        return error if self._inner else Inconsistent(str(error))  # no read is out of date
+
+    async def mend(self, ledger: Ledger) -> None:
+        """Give a store that has lost files, or is an old copy, what this folder has beyond it."""
+        if (inner := self._inner) is None:
+            return
+        for number, value in enumerate(await self._do(lambda: [*self._ledger()])):
+            if number == len(ledger):
+                ledger.learn(number, await inner.create(Name(LEDGER, number), value))
+            if ledger.values[number] != value:
+                raise _another_ledger(self._folder, number)
+        for id, (last, _) in (await self._do(_ends, self._folder)).items():
+            with suppress(NoMajority):  # a log that cannot be mended costs only its islands
+                if id in ledger.writers and not await inner.has(Name(id, last)):
+                    await self._mend_log(inner, ledger.writers[id], last)
+
+    async def _mend_log(self, inner: Store, writer: Writer, last: int) -> None:
+        end = last + 1 if writer.end is None else min(last + 1, writer.end)
+        for number in range(await inner.length(writer.id), end):
+            copy = await self._do(self._copy_of, name := Name(writer.id, number))
+            if copy and isinstance(decode_segment(name, await inner.create(name, copy)), Tombstone):
+                return
 
     async def first_voters(self) -> list[Voter]:
         return await self._inner.first_voters() if self._inner else []
@@ -127,7 +190,7 @@ class Mirror(Store):
         """
         if (inner := self._inner) is None:
             return
-        await self._do(self._add_entries, list(ledger.entries))
+        await self._do(self._add_entries, list(ledger.values))
         wanted: dict[str, set[range]] = {id: set() for id in ledger.writers}
         for number in range(len(ledger.islands)) if islands is None else islands:
             for span in ledger.islands[number].spans:
@@ -142,7 +205,7 @@ class Mirror(Store):
             """A stranger's ledger may claim any number of segments, so they are never listed."""
             async with self._fetching[id]:
                 if islands is None and ledger.writers[id].owns:
-                    spans.add(range(await inner.length(id)))
+                    spans.add(range(await proof.log_length(inner, ledger.writers[id])))
                 held: set[int] = set()
                 for folder in {self._folder, *beside} if any(spans) else ():
                     held |= await asyncio.to_thread(_numbers, folder, id)
@@ -212,24 +275,27 @@ class Mirror(Store):
             return None
         if name.series == LEDGER:
             return self._ledger()[name.number]
-        if (filed := self._log(name.series).find(name.number)) is None:
+        if (value := self._copy_of(name)) is None:
             raise Damaged(f"{self._folder / FOLDER}: the log has lost its segment {name}")
-        return encode(name, filed.content())
+        return value
+
+    def _copy_of(self, name: Name) -> bytes | None:
+        filed = None if name.series == LEDGER else self._log(name.series).find(name.number)
+        return None if filed is None else encode(name, filed.content())
 
     def _length(self, series: str) -> int:
         return len(self._ledger()) if series == LEDGER else self._log(series).length()
 
-    def _add_entries(self, entries: list[Entry]) -> None:
-        for number, entry in enumerate(entries):
-            name = Name(LEDGER, number)
-            self._add(name, encode(name, entry))
+    def _add_entries(self, values: list[bytes]) -> None:
+        for number, value in enumerate(values):
+            self._add(Name(LEDGER, number), value)
 
     def _add(self, name: Name, value: bytes) -> None:
         if name.series != LEDGER:
             return self._log(name.series).append(name.number, decode_segment(name, value))
         entries, path = self._ledger(), _ledger_file(self._folder)
         if name.number < len(entries) and entries[name.number] != value:
-            raise InputError(f"{path}: this is the ledger of another run")
+            raise _another_ledger(self._folder, name.number)
         if name.number == len(entries):
             decode_entry(name.number, value)
             folders.make(path.parent)
@@ -262,7 +328,7 @@ class Mirror(Store):
 
 
 class _WritersLog:
-    """Only a folder that is the store itself is searched, and there the numbers have no holes."""
+    """A search counts on the numbers' order, which only segments that were fetched can lack."""
 
     def __init__(self, folder: Path, writer: str, *, sync: bool) -> None:
         self._folder, self._series, self._sync = folder, int(writer, 16), sync
@@ -276,7 +342,7 @@ class _WritersLog:
         if isinstance(content, Segment):
             payload = Payload.decode(content.payload)
             frames = payload.frames
-            content = Segment(content.progress, Payload(outcomes=payload.outcomes).encode())
+            content = replace(content, payload=Payload(outcomes=payload.outcomes).encode())
         self._file = self._file or log.Log(self._folder, self._series, sync=self._sync)
         receipt = log.receipt(number, msgpack.encode(_Receipt(len(frames), content)))
         *entries, last = self._file.append(*frames, receipt)
@@ -286,10 +352,14 @@ class _WritersLog:
     def length(self) -> int:
         if self._length is None:
             self._length = 0
-            for _, path in self._files()[-1:]:
-                folders.sync_path(path)  # its writer may have died before it did that
-                self._length = max(_search(path)) + 1
+            if last := self.last():
+                folders.sync_path(last[1].receipt.path)  # its writer may have died before that
+                self._length = last[0] + 1
         return self._length
+
+    def last(self) -> tuple[int, _Filed] | None:
+        files = self._files()
+        return max(_search(files[-1][1]).items(), key=itemgetter(0)) if files else None
 
     def find(self, number: int) -> _Filed | None:
         if number in self._recent:
@@ -312,6 +382,19 @@ def read_ledger(folder: Path) -> Ledger:
     return ledger
 
 
+def longest_ledger(ledgers: Mapping[Path, Ledger]) -> Ledger:
+    """Raises ``InputError`` unless all these folders' ledgers and logs are of its history."""
+    fullest, ledger = max(ledgers.items(), key=lambda one: len(one[1]))
+    for place, own in ledgers.items():
+        heads = [own.head, *(last.rest().follows for _, last in _ends(place).values())]
+        if any(one.entries <= len(ledger) and not ledger.has_passed(one) for one in heads):
+            raise InputError(
+                f"{place / FOLDER}: this is of another history than {_ledger_file(fullest)}. "
+                "A copy of the run went on by itself. Gather each of the two alone"
+            )
+    return ledger
+
+
 def update_ledger(folder: Path, ledger: Ledger) -> None:
     with suppress(Damaged):
         for value in _values(folder, len(ledger)):
@@ -325,6 +408,19 @@ def adopt_ledger(folder: Path, other: Path, *, sync: bool) -> None:
 
 def _ledger_file(folder: Path) -> Path:
     return folder / FOLDER / LEDGER
+
+
+def _another_ledger(folder: Path, number: int) -> InputError:
+    whose = "a copy of this run that went on by itself" if number else "another run"
+    return InputError(f"{_ledger_file(folder)}: this is the ledger of {whose}")
+
+
+def _ends(folder: Path) -> dict[str, tuple[int, _Filed]]:
+    """Each writer's last segment here. Series 0 has frames that were gathered from any."""
+    series = {path.name.partition("-")[0] for path in log.files(folder)}
+    writers = (f"{int(one):016x}" for one in sorted(series) if one.isdecimal() and int(one))
+    ends = {id: _WritersLog(folder, id, sync=False).last() for id in writers}
+    return {id: end for id, end in ends.items() if end}
 
 
 def _values(folder: Path, first: int = 0) -> Iterator[bytes]:

@@ -13,5 +13,13 @@ class Payload(Struct, array_like=True):
         return msgpack.encode(self) if self.frames or self.outcomes else b""
 
     @classmethod
+    def join(cls, payloads: list[bytes]) -> bytes:
+        whole = cls()
+        for one in map(cls.decode, payloads):
+            whole.frames += one.frames
+            whole.outcomes |= one.outcomes
+        return whole.encode()
+
+    @classmethod
     def decode(cls, data: bytes) -> Self:
         return msgpack.decode(data, type=cls) if data else cls()

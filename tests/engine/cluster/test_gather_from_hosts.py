@@ -11,7 +11,7 @@ from machine_share import free_port
 
 from gridsieve.engine.live import operator
 from gridsieve.ledger.folder import FolderStore
-from gridsieve.ledger.member import read
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Name
 from gridsieve.records import log

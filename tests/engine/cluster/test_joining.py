@@ -174,7 +174,7 @@ def test_after_all_have_died_the_same_disks_go_on(fleet):
     again = fleet.join(*(fleet.seat(seat.index, folder=seat.folder) for seat in seats))
     wait_for(lambda: all(len(seat.duties()) == 2 for seat in again))
     duties = [duty for seat in again for duty in seat.duties().values()]
-    assert all(duty.own_disk and duty.base.rounds.stop == 7 for duty in duties)
+    assert all(duty.base.rounds.stop == 7 for duty in duties)
 
 
 def test_neighbors_that_leave_at_once_first_hand_over_their_votes_and_logs(disks):
@@ -299,15 +299,54 @@ def test_a_part_that_is_in_use_stays_where_it_is(disks, tmp_path):
 def test_a_store_that_has_lost_an_entry_gets_no_other_in_its_place(shared, tmp_path, number):
     shared.close(*shared.begin(1))
     (lost := tmp_path / "store/ledger/0" / str(number)).unlink()
-    with pytest.raises(SimulatorError, match=f"has lost entry {number}"):
+    with pytest.raises(SimulatorError, match=f"{lost} is missing"):
         shared.seat(0, 1, resumes=True, wait_s=BRIEF_S).join()
     assert not lost.exists()
+
+
+def logged_rounds(fleet, rounds):
+    """A host that is killed after an order, and so many rounds, each in a segment."""
+    (seat,) = fleet.begin(1)
+    seat.order("an order", lambda _: ([0], b""))
+    for done in range(rounds + 1):
+        seat.cut(b"", [Report(island, 0, done, 0, True) for island in seat.duties()])
+        wait_for(lambda: seat.confirmed == seat.count)
+    fleet.close(seat)
+    return seat
+
+
+def test_a_hole_in_a_log_is_not_taken_for_its_end(shared, tmp_path):
+    first = logged_rounds(shared, 20)
+    (tmp_path / "store" / first.writer / "0/6").unlink()
+    (second,) = shared.join(shared.seat(0, 1, resumes=True))
+    assert {duty.base.rounds.stop for duty in wait_for(second.duties).values()} == {20}
+
+
+def test_a_log_that_is_ahead_of_its_ledger_goes_on_only_with_the_lost_entry(shared, tmp_path):
+    first = logged_rounds(shared, 2)
+    (lost := tmp_path / "store/ledger/0" / str(len(first.ledger) - 1)).unlink()
+    with pytest.raises(SimulatorError, match=f"{lost} is missing"):
+        (refused := shared.seat(0, 1, resumes=True, wait_s=BRIEF_S)).join()
+    shared.close(refused)
+    assert not lost.exists()
+    (second,) = shared.join(shared.seat(0, 1, resumes=True, folder=first.folder))
+    assert lost.exists() and [*second.ledger.orders] == ["an order"]
+
+
+def test_a_folder_whose_ledger_is_older_than_its_log_is_refused(disks):
+    first = logged_rounds(disks, 2)
+    path = first.folder / "records/ledger"
+    path.write_bytes(older := path.read_bytes()[: -4 - len(first.ledger.values[-1])])
+    with pytest.raises(Damaged, match=f"of {path} is missing"):
+        disks.seat(0, 1, resumes=True, folder=first.folder).join()
+    assert path.read_bytes() == older
 
 
 def test_nobody_waits_for_ever_for_a_segment_that_the_store_has_lost(shared, tmp_path):
     (first,) = shared.begin(1)
     for rounds in range(3):
         last = first.cut(b"", [Report(island, 0, rounds, 0, True) for island in first.duties()])
+        wait_for(lambda: first.confirmed == first.count)
     assert first.leave(PATIENT_S)
     shared.close(first)
     (tmp_path / "store" / first.writer / "0" / str(last - 1)).unlink()
@@ -320,7 +359,7 @@ def test_nobody_waits_for_ever_for_a_segment_that_the_store_has_lost(shared, tmp
 
     with pytest.raises(Damaged, match="lost a part of a log"):
         wait_for(read)
-    assert f"does not show {first.writer}/{last - 1}" in fetching.result()
+    assert f"{first.writer}/0/{last - 1} is missing" in fetching.result()
 
 
 def test_a_host_whose_log_has_lost_both_other_keepers_goes_on_as_a_new_writer(disks):

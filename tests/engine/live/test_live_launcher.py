@@ -18,7 +18,7 @@ BREAK = Broken(70, "isle-1/2", "isle-1", "safe", "it was unsafe")
 
 
 def duty(rounds):
-    return Duty(1, Span("old", 9, Progress(0, 0, 0, 0, 0, rounds, 0)), False, [], [], False)
+    return Duty(1, Span("old", 9, Progress(0, 0, 0, 0, 0, rounds, 0)), [], [], False)
 
 
 def with_cells(*cells):

@@ -41,7 +41,7 @@ class Epoch:
     """One real store that is written at random, and a plant whose records tell their round."""
 
     def __init__(self, folder, duty=None, before=None, hosts=1):
-        self.duty = duty = duty or Duty(0, None, False, [], [], False)
+        self.duty = duty = duty or Duty(0, None, [], [], False)
         self.restored = restore(folder, MODEL, {0: duty}, before and before.payloads)
         self.state = self.restored.states[0]
         self.round = first = self.restored.first
@@ -90,7 +90,7 @@ class Epoch:
         return [self.segments[number] for number in numbers]
 
     def taken_over(self, folder, segment=-1):
-        duty = Duty(self.duty.epoch + 1, self.spans[segment], False, [], [], False)
+        duty = Duty(self.duty.epoch + 1, self.spans[segment], [], [], False)
         return Epoch(folder, duty, self)
 
 
@@ -137,7 +137,7 @@ def test_a_store_that_its_own_disk_has_lost_comes_from_the_log(tmp_path):
 
 def test_the_stores_of_an_epoch_that_logged_nothing_are_void(tmp_path):
     Epoch(tmp_path).run(2)
-    assert Epoch(tmp_path, Duty(1, None, False, [], [], False)).images == {0: b""}
+    assert Epoch(tmp_path, Duty(1, None, [], [], False)).images == {0: b""}
 
 
 @pytest.mark.parametrize("disk", ["unsynced", "old"])
@@ -187,12 +187,12 @@ def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):
 def test_a_store_that_was_only_made_ahead_of_round_0_skips_no_round(tmp_path):
     (own := drive_in(tmp_path).mount()).write(0, 1.0, [])
     own.sync()
-    assert restore(tmp_path, MODEL, {0: Duty(1, None, True, [], [], False)}, None).first == 0
+    assert restore(tmp_path, MODEL, {0: Duty(1, None, [], [], False)}, None).first == 0
 
 
 def test_a_void_store_is_gone_for_good_before_the_next_epoch_begins(tmp_path, monkeypatch):
     """Or a power loss could bring it back, and it would pass for one that is ahead of the log."""
     old, synced = Epoch(tmp_path).run(4, writes=1.0), []
     monkeypatch.setattr(folders, "sync_all", lambda _, names: synced.extend(names))
-    restore(tmp_path, MODEL, {0: Duty(1, old.spans[2], False, [], [], False)}, old.payloads)
+    restore(tmp_path, MODEL, {0: Duty(1, old.spans[2], [], [], False)}, old.payloads)
     assert {f"state/{NODE}", f"state/{NODE}/{store.FILE_NAME}"} <= {*synced}

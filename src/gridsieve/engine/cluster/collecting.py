@@ -35,13 +35,13 @@ from gridsieve.errors import InputError
 from gridsieve.gathering import quorum
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import read_segment
-from gridsieve.ledger.member import read
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.salvage import Held, Salvage
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import SHARED, Damaged, Name, Store
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
-from gridsieve.records.mirror import Mirror, read_ledger
+from gridsieve.records.mirror import Mirror, longest_ledger, read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import names
 from gridsieve.system import folders
@@ -100,7 +100,7 @@ def in_store(place: str, run: str, wait_s: float | None) -> Iterator[Found]:
 @contextmanager
 def in_folders(places: Sequence[Path], note: Note) -> Iterator[Found | None]:
     """Hosts' folders, which have copies of other hosts' logs too. None: these have no such."""
-    ledger = max(map(read_ledger, places), key=len)
+    ledger = longest_ledger({place: read_ledger(place) for place in places})
     if not (ledger.entries and any((place / REGISTERS).exists() for place in places)):
         yield None
         return

@@ -14,11 +14,12 @@ from gridsieve.engine.cluster.hosts import SECRET_ADVICE, Hosts
 from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.ledger.entries import Start
-from gridsieve.ledger.member import Member, read
-from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import LEDGER, Name, NoMajority, Store
+from gridsieve.ledger.member import Member
+from gridsieve.ledger.proof import read, read_all
+from gridsieve.ledger.store import NoMajority
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
+from gridsieve.records.mirror import Mirror
 from gridsieve.system.channel import WrongSecret
 
 ROLL = "roll"
@@ -35,7 +36,7 @@ _SHOWN = 8  # missing hosts
 class Joining:
     hosts: Hosts
     contacts: Contacts
-    store: Store
+    store: Mirror
     place: str  # where the run is kept, for messages
     own: Terms
     secret: bytes
@@ -60,6 +61,7 @@ class Joining:
         self._has_begun.set()
         self.is_calling_roll = False
         self._require_terms(member)
+        await self._insist(lambda: self._prove(member))
         await admit()
         await self._insist(member.enroll)
         self._is_in_it = True
@@ -87,7 +89,9 @@ class Joining:
         return SimulatorError(text)
 
     async def _find(self, member: Member, start: Callable[[Terms], Start]) -> None:
-        await self._read_all(member.ledger)
+        await read(self.store, member.ledger)
+        if not member.ledger.entries:
+            await read_all(self.store, member.ledger)
         if member.ledger.entries:
             return
         if self.remembered is not None:
@@ -116,14 +120,10 @@ class Joining:
         self._is_in_it = True
         await member.begin(start(self.own | more))
 
-    async def _read_all(self, ledger: Ledger) -> None:
-        """If an entry has been deleted, another in its place would begin a second history."""
-        await read(self.store, ledger)
-        count = len(ledger)
-        if self.hosts.store and await self.store.has(Name(LEDGER, count + 1)):
-            await read(self.store, ledger)
-            if len(ledger) == count:
-                raise FileNotFoundError(f"it has lost entry {count} of its ledger")
+    async def _prove(self, member: Member) -> None:
+        if member.ledger.verdict is None:
+            await self.store.mend(member.ledger)
+            await member.prove()
 
     def _complaint(self, missing: list[int]) -> str:
         names = ", ".join(map(self.hosts.label, missing[:_SHOWN]))

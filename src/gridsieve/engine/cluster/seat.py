@@ -28,12 +28,14 @@ from gridsieve.engine.cluster.stores import open_store
 from gridsieve.errors import InputError, MachineError, Superseded
 from gridsieve.ledger.entries import Entry, Order, Start, Takeover, Verdict
 from gridsieve.ledger.log import Report
-from gridsieve.ledger.member import Duty, Member, Settings, read
+from gridsieve.ledger.member import Duty, Member, Settings
+from gridsieve.ledger.proof import read
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.transport import TIMEOUT_S, Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mark import Mark
 from gridsieve.records.mirror import read_ledger
+from gridsieve.records.payload import Payload
 from gridsieve.records.raw import FOLDER, OUTPUTS
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import cgroups
@@ -138,8 +140,8 @@ class Seat:
     def ledger(self) -> Ledger:
         """The calling thread's own copy, which changes only when that thread asks for it."""
         own: Ledger = vars(self._copies).setdefault("ledger", Ledger())
-        for entry in self._ledger.entries[len(own) :]:
-            own.apply(entry)
+        for number in range(len(own), len(self._ledger)):
+            own.apply(self._ledger.entries[number], self._ledger.values[number])
         return own
 
     @property
@@ -379,7 +381,7 @@ class Seat:
         self._joining = self._joining or await self._open()
         capacity = max(1, round(cgroups.cores() * CONTROLLERS_PER_CORE))
         settings = Settings(capacity, len(self.hosts.names), self.silence_s)
-        settings = replace(settings, index=self.index, name=self.name)
+        settings = replace(settings, join=Payload.join, index=self.index, name=self.name)
         id = os.urandom(8).hex()
         member = Member(id, self._me, settings, self._ledger, self.store, self._spool)
 

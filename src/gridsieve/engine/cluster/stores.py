@@ -34,9 +34,8 @@ class Opened(NamedTuple):
 class _OwnStore(Mirror):
     """The run folder is its only host's spool too, so that each segment is written once."""
 
-    def __init__(self, folder: Path, ledger: Ledger) -> None:
+    def __init__(self, folder: Path) -> None:
         super().__init__(folder, None)
-        self._writers = ledger.writers
         self._standing: dict[Name, bytes] = {}  # saved, and not yet asked for
 
     async def create(self, name: Name, value: bytes) -> bytes:
@@ -49,12 +48,8 @@ class _OwnStore(Mirror):
         """The store goes on needing it."""
 
     async def load(self) -> dict[Name, bytes]:
-        """The end of each log, which tells what the stores here go on from."""
-        found = {}
-        for writer in list(self._writers):
-            for number in range(await self.length(writer))[-2:]:  # the last may be a tombstone
-                found[Name(writer, number)] = await self.fetch(Name(writer, number))
-        return found
+        """The store lacks nothing."""
+        return {}
 
 
 def shared_store(place: str) -> Store:
@@ -80,7 +75,7 @@ async def open_store(
         shared = Mirror(folder, shared_store(hosts.store))
         return Opened(shared, FolderSpool(folder / SPOOL), me, hosts.store)
     if hosts.is_alone:
-        own = _OwnStore(folder, ledger)
+        own = _OwnStore(folder)
         return Opened(own, own, me, str(folder))
 
     disk = SqliteDisk(folder / REGISTERS)
