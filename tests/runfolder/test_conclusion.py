@@ -139,7 +139,7 @@ def test_a_log_that_the_ledger_has_given_up_does_not_count_though_it_turns_up(tm
     ledger.apply(entries.Break(ledger.islands[1].owner, 1, "safe", 300, shown))
     fleet.assert_as_gathered(found := fleet.conclude([fleet.first]))
     assert (found.info.island_rounds, found.verdict.islands_not_run) == ({"reef": 0}, ["reef"])
-    assert "safe was announced as broken on reef in round 300" in str(found.verdict.inconclusive)
+    assert ("reef", "safe", 300) in [(*one[:2], one[2].round) for one in found.verdict.breaks()]
 
 
 def test_an_island_whose_log_is_given_up_is_not_said_to_have_run_no_round(tmp_path):
@@ -308,3 +308,19 @@ def test_the_failure_of_an_earlier_epoch_still_counts(tmp_path):
     before, after = life(plan, 0, range(500), end=None), life(plan, 0, range(500, 1000))
     before[-1].failures = ["the policy raised"]
     assert gathered(tmp_path, before + after).failures == ["the policy raised"]
+
+
+@pytest.mark.parametrize("rows", ["are whole", "are damaged", "went on elsewhere"])
+def test_only_whole_rows_of_one_epoch_overrule_a_break_in_the_ledger(tmp_path, rows):
+    fleet = Fleet(tmp_path, 600)
+    ledger = fleet.book.ledger
+    fleet.run((600, "finished"), (400, None) if rows == "went on elsewhere" else (600, "finished"))
+    shown = msgpack.encode(Broken(300, "reef/a", "reef", "caught", "a liar got away"))
+    ledger.apply(entries.Break(ledger.islands[1].owner, 1, "caught", 300, shown))
+    if rows == "went on elsewhere":
+        later = own_island(fleet.plan, 1, range(400, 600), host=0)
+        fleet.first.take_all([*fleet.second.frames, *later])
+    fleet.assert_as_gathered(fleet.conclude([fleet.first] if rows == "went on elsewhere" else None))
+    if rows == "are damaged":
+        (fleet.out / "verdicts.parquet").unlink()
+    assert (judge.judge(fleet.out).promises["caught"] == "broken") == (rows != "are whole")

@@ -101,9 +101,8 @@ def _add_orders(info: RunInfo, ledger: Ledger, reached: dict[str, int]) -> None:
     due = {(one.at, str(one.do), island) for one in events for island in one.by_island()}
     info.unbegun = sorted(one for one in due if one[0] >= reached[one[2]])
     info.every_event = True
-    for island, rounds in zip(ledger.islands, reached.values(), strict=False):
-        lost = (one for one in island.breaks.values() if one.round >= rounds)
-        info.voided += [msgpack.decode(one.payload, type=Broken) for one in lost]
+    entered = (one for island in ledger.islands for one in island.breaks.values())
+    info.breaks = [msgpack.decode(one.payload, type=Broken) for one in entered]
 
 
 def _add_machines(

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, cells, gate, hosts, measured
+from gridsieve.judge import case, cells, confirmed, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout, overrunning
 from gridsieve.judge.blind_spots import dropped_lies
@@ -187,7 +187,13 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     ):
         doubts += _settle(outcome, own, damaged=bool(damage), is_open=bool(problems))
     problems += [] if damage else [line for outcome in outcomes for line in outcome.problems]
-    findings = {name: _finding([one.findings[name] for one in outcomes]) for name in PROMISES}
+    parts = {name: [one.findings[name] for one in outcomes] for name in PROMISES}
+    settled = {one.verdict.name: one for one in outcomes}
+    for name, upheld in confirmed.uphold(
+        run, settled, is_damaged=bool(damage), has_outside=bool(fleet.outside)
+    ):
+        parts[name].append(upheld)
+    findings = {name: _finding(own) for name, own in parts.items()}
     for finding in findings.values():
         finding.status = worst([finding.status, "inconclusive" if problems else "not_exercised"])
     promises = {name: finding.status for name, finding in findings.items()}

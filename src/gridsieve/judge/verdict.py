@@ -410,6 +410,11 @@ class Verdict(Struct, kw_only=True):
                     found = self.findings[promise].violations
                     first = next((one for one in found if one.island == island.name), None)
                     yield island.name, promise, first
+        judged = {island.name for island in self.islands}
+        for promise, finding in self.findings.items():  # of islands whose rows are lost
+            yield from (
+                (one.island, promise, one) for one in finding.violations if one.island not in judged
+            )
 
     @property
     def exit_code(self) -> int:

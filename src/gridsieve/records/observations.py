@@ -229,7 +229,7 @@ class Prolonged(Seen, frozen=True):
 
 
 class Broken(OfNode, frozen=True):
-    """What the judge found as the run went on. It is for the user, and binds no verdict."""
+    """What the judge found as the run went on. It stands once the ledger has it."""
 
     island: str
     promise: str
