@@ -11,6 +11,7 @@ from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LEDGER, Name, Store
 
 LAG_S = 2.0
+RECOVERY_S = 2.0  # for a host that is back to join, and to be given its votes
 OVERHEAD_BYTES = 150  # of a segment, at most
 
 
@@ -30,6 +31,7 @@ class Audit(Store):
     def __init__(self, world):
         self.world = world
         self.values = {}
+        self.told_at = {}  # by name, when its value was first told
         self.tombstones = defaultdict(set)  # by name: who has tried to put one there
         self.announced = {}  # by writer and island: the steps that it has known to be confirmed
         self.orders = []  # that were confirmed
@@ -58,6 +60,7 @@ class Audit(Store):
         if value is None:
             return None
         is_new = name not in self.values
+        self.told_at.setdefault(name, now())
         self.require(self.values.setdefault(name, value) == value, "one value", name)
         if is_new and self._is_tombstone(name) and self.world.is_shared:
             fenced = self.world.starts[name.series]
@@ -109,13 +112,15 @@ class Audit(Store):
             if register.value is not None
         )
         least = min(3, len(self.world.hosts))
+        few = [name for name in self.counting(names) if copies[name] < least]
+        self.require(not few or self.verdict, "lost copies are made again", few[:3])
+
+    def counting(self, names):
         entered = (one for one in self.values.items() if one[0].series == LEDGER)
         decoded = (entries.decode_entry(name.number, value) for name, value in entered)
         # A writer that gives its log up may leave a segment in the tombstone's place.
         void = {Name(one.writer, one.end) for one in decoded if isinstance(one, entries.Fence)}
-        few = [name for name in names if copies[name] < least and not self._is_tombstone(name)]
-        few = [name for name in few if name not in void]
-        self.require(not few or self.verdict, "lost copies are made again", few[:3])
+        return [name for name in names if name not in void and not self._is_tombstone(name)]
 
     async def at_the_end(self):
         ledger, fenced = Ledger(), set()
@@ -138,9 +143,26 @@ class Audit(Store):
         for number, island in enumerate(ledger.islands):
             self.require(all(map(ledger.is_live, island.helpers)), "helpers are live")
             await self._check_island(number, island)
-            if self.verdict is not None and not self.world.may_lose_islands:
-                self.require(island.ended, "every round runs", f"island {number} is lost")
+            if self.verdict is not None and not (island.ended or self._may_lose(ledger, island)):
+                self.require(False, "every round runs", f"island {number} is lost")
         return ledger
+
+    def _may_lose(self, ledger, island):
+        """A run on three hosts or more outlasts the loss of one at a time."""
+        world = self.world
+        if world.climate != "rough" or island.owner is None:
+            return world.may_lose_islands
+        strands = (one for one in enumerate(ledger.entries) if isinstance(one[1], entries.Strand))
+        number = next(at for at, strand in strands if strand.writer == island.owner)
+        own = (at for name, at in self.told_at.items() if name.series == island.owner)
+        last = max(own, default=self.told_at[Name(LEDGER, ledger.writers[island.owner].joined)])
+        since, until = last - RECOVERY_S, self.told_at[Name(LEDGER, number)]
+        out = [one for one in world.outages if one[2] >= since and one[1] <= until]
+        return len(world.hosts) < 3 or any(
+            host != other and began <= others_began <= ended + RECOVERY_S
+            for host, began, ended in out
+            for other, others_began, _ in out
+        )
 
     async def _check_island(self, number, island):
         steps, counted = (), []

@@ -72,7 +72,7 @@ async def _echo(call):
 async def _repair(store):
     while True:
         await asyncio.sleep(0.5)
-        await store.repair()
+        await store.repair.run()
 
 
 def with_a_log(voters):

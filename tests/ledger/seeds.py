@@ -12,10 +12,11 @@ from functools import partial
 
 import virtual_time
 from audit import Violation
+from simulated_fleets import Backup, Blackout, Rolling
 from simulated_restores import Restored
 from simulation import World
 
-WORLDS = {"restored": Restored}
+WORLDS = {"restored": Restored, "blackout": Blackout, "rolling": Rolling, "backup": Backup}
 
 
 def world_of(seed, climate):

@@ -31,6 +31,7 @@ class Disk:
     slow_until: float = 0.0
     is_full: bool = False
     line: str = ""  # as its machine remembers that; a copy has none
+    copy: str = "first"  # nothing shows that an image of the whole disk is another
 
     def old_copy(self):
         return Disk(self.id, dict(self.spool), dict(self.registers))
@@ -42,7 +43,7 @@ class Process:
     def __init__(self, world, host, disk, id):
         self.world, self.host, self.disk, self.id = world, host, disk, id
         self.paused_until = 0.0
-        self.was_disturbed = False
+        self.was_disturbed = self.stays = False
         self.synced = Counter()  # segments, by writer
         self.answer = None  # its vote, while it serves
         self.counts = Counter()  # of the requests and bytes that it has sent and served
@@ -182,6 +183,9 @@ class Observed(Store):
 
     async def logs(self):
         return await self._store.logs()
+
+    def write_off_keepers(self, log):
+        return self._store.write_off_keepers(log)
 
     async def first_voters(self):
         return await self._store.first_voters()

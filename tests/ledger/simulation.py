@@ -5,7 +5,8 @@ A seed draws a store, a fleet and a climate:
     shared    a bucket or NFS. Any faults. Afterwards any hosts remain, and no island may be lost.
     outages   only the shared store fails, and nobody may be fenced for it
     one       the hosts' disks. One host fails at a time, in any way, and no island may be lost.
-    rough     the hosts' disks. Any faults, and one disk is lost. There must be a verdict.
+    rough     the hosts' disks. Any faults, and one disk is lost. There must be a verdict,
+              and an island may be lost only if two hosts were out at once.
     ruin      likewise, and several disks are wiped. There need be none, but nothing may be wrong.
 """
 
@@ -37,6 +38,7 @@ class World:
         self.climate = climate or draw.choices([*CLIMATES], [*CLIMATES.values()])[0]
         self.is_shared = self.climate in ("shared", "outages")
         self.may_lose_islands = self.climate in ("rough", "ruin")
+        self.may_stall = self.climate == "ruin"  # without a verdict
         count = hosts or draw.choice(
             [1, 2, 3, 3, 4, 6] if self.is_shared else [2, 3, 3, 3, 4, 5, 8]
         )
@@ -48,6 +50,8 @@ class World:
         self.is_eager = draw.random() < 0.3
         self.capacities = {host: draw.choice([4, 8, 64]) for host in self.hosts}
         self.weather, self.temptation = Weather(), 0.0
+        self.stopping = 0.05  # the share of orders that are a stop
+        self.outages = []  # each host that a fault has hit, from when and until when
         self.wait_s = WAIT_S
         self.breaking = draw.choice(
             [0.0, 0.03, 0.03, 0.2]
@@ -98,6 +102,7 @@ class World:
             self._lives[process] = self.spawn(self._live(process))
 
     def kill(self, process, again_in_s):
+        self.outages.append((process.host, now(), now() + again_in_s))
         process.die()
         self._lives[process].cancel()
         if self.processes.get(process.host) is process:
@@ -113,7 +118,7 @@ class World:
     async def _live(self, process):
         disk, has_rebooted = process.disk, int(process.id, 16) % 2
         disk.line = process.id if has_rebooted or not disk.line else disk.line
-        me, ledger = Voter(process.host, disk.id, process.id, disk.line), Ledger()
+        me, ledger = Voter(process.host, disk.id, process.id, disk.line, disk.copy), Ledger()
         if self.is_shared:
             store = SharedStore(process, self.values)
         else:
@@ -138,6 +143,8 @@ class World:
             self.audit.concluded(ledger.verdict)
             await asyncio.sleep(1e6)  # it goes on voting
         except (SimulatorError, OSError):
+            while process.stays:  # for its vote and its copies
+                await asyncio.sleep(1.0)
             self.kill(process, self.random.uniform(0.1, 2.0))
         finally:
             repairs.cancel()
@@ -159,7 +166,7 @@ class World:
     async def _repair(self, process):
         while process in self.stores:
             await asyncio.sleep(1.0)
-            await self.stores[process].repair()
+            await self.stores[process].repair.run()
 
     # Faults
 
@@ -182,6 +189,7 @@ class World:
     def pause(self, process):
         process.paused_until = max(process.paused_until, now() + self.lapse_s())
         process.was_disturbed = True
+        self.outages.append((process.host, now(), process.paused_until))
 
     def cut_off(self, process):
         until, ways = now() + self.lapse_s(), self.random.choice([[1], [-1], [1, -1], [1, -1]])
@@ -196,6 +204,7 @@ class World:
         self._sever(ring[: len(ring) // 2], ring[len(ring) // 2 :], 2 * self.lapse_s())
 
     def _sever(self, side, other_side, for_s):
+        self.outages += [(host, now(), now() + for_s) for host in side]
         for near, far in itertools.product(side, other_side):
             self.weather.cuts[near, far] = self.weather.cuts[far, near] = now() + for_s
 
@@ -275,6 +284,7 @@ class World:
                     process.was_disturbed = True
                 await asyncio.sleep(0.1)
 
+        self.outages.append((host, now(), until))
         self.spawn(mark())
 
     async def _strike(self):
@@ -313,7 +323,7 @@ class World:
         draw = self.random
         while True:
             await asyncio.sleep(draw.expovariate(0.4))
-            is_stop = draw.random() < 0.05
+            is_stop = draw.random() < self.stopping
             launchers = [
                 one for one in self.launchers.values() if one.process.paused_until < math.inf
             ]
@@ -341,13 +351,16 @@ class World:
         await self._strike()
         orders.cancel()
         self.temptation = self.weather.loss = self.weather.late = 0.0
+        self._lose_some_for_good()
+        await asyncio.sleep(CALM_S / 4 if self.may_stall else CALM_S)
+
+    def _lose_some_for_good(self):
         if self.climate == "shared" or (self.climate == "one" and len(self.hosts) > 2):
             most = len(self.hosts) - 1 if self.is_shared else 1
             for host in self.random.sample(self.hosts, self.random.randint(0, most)):
                 self.down.add(host)
                 if process := self.processes.get(host):
                     self.crash(process)
-        await asyncio.sleep(CALM_S / 4 if self.climate == "ruin" else CALM_S)
 
     async def run(self):
         storm = self.spawn(self._storm())
@@ -358,7 +371,7 @@ class World:
         await self.close()
         if self.failure is None:
             ledger = await self.audit.at_the_end()
-            self.audit.require(ledger.verdict or self.climate == "ruin", "a verdict comes")
+            self.audit.require(ledger.verdict or self.may_stall, "a verdict comes")
         if self.failure is not None:
             raise self.failure
         return ledger

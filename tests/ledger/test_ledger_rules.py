@@ -88,7 +88,7 @@ def controllers(ledger):
         (Release(A, 3, reached(9) * 2), "each once"),
         (Release(A, 3, reached(9, checkpoint=3)), "do not count"),
         (Fence(B, A, 3, reached(2, first_round=4)), "count twice"),
-        (Decline(A, [0]), "and others"),
+        (Decline(B, [0]), "does not run"),
         (Abandon(B, [0]), "does not own"),
         (Fence(B, D, 0, []), "no such writer"),
         (Strand(B, D), "no such writer"),
@@ -127,6 +127,16 @@ def test_islands_pass_over_a_host_that_is_full_until_it_has_ended_one():
     assert not placement.place(ledger) and not ledger.is_over()
     ledger.apply(End(B, 1, reached(9, island=1)))
     assert placement.place(ledger) == [Placement(2, B)]
+
+
+def test_a_host_with_no_room_at_all_is_passed_over_until_another_has_gone():
+    ledger = ledger_of([4, 4], [10, 10, 10])
+    ledger.apply(Fence(A, B, 0, []))
+    ledger.apply(Takeover(A, placement.place(ledger)))
+    ledger.apply(Decline(C, [1]))
+    assert placement.place(ledger) == [Placement(1, A)]
+    ledger.apply(Fence(C, A, 0, []))
+    assert {one.owner for one in placement.place(ledger)} == {C}
 
 
 def test_only_the_segments_and_rounds_that_entries_name_count():
@@ -223,16 +233,25 @@ def test_a_spread_island_stays_in_one_group_and_outlasts_its_helpers():
         ("ss", True), ("s-", False), ("rr", True), ("sn", True), ("nn", False),
         ("ss-", True), ("sr-", False), ("sn-", False), ("rrr", True), ("rrn", True), ("snn", False),
         ("ss--", False), ("sss--", True), ("ssrr-", False), ("rrrnn", True),
+        ("css", True), ("crr", True), ("cns", False), ("ccr", False), ("ccc", True), ("ccn", True),
+        ("rr-", False), ("rr!", True), ("sr!", False), ("cr!", False), ("rn!", False),
     ],
 )  # fmt: skip
 def test_a_quorum(answers, expected):
-    """Each voter is the same, has restarted, has a new disk, or is silent."""
-    voters = [Voter(str(at), "disk", "start") for at in range(len(answers))]
-    kinds = {"s": ("disk", "start"), "r": ("disk", "later"), "n": ("new", "later")}
-    answering = {
-        str(at): Voter(str(at), *kinds[one]) for at, one in enumerate(answers) if one != "-"
+    """Each voter is the same, restarted, on a new disk or a copy, silent, or written off."""
+    voters = [Voter(str(at), "disk", "start", copy="first") for at in range(len(answers))]
+    kinds = {
+        "s": {},
+        "r": {"start": "later"},
+        "n": {"start": "later", "disk": "new"},
+        "c": {"start": "later", "copy": "another"},
     }
-    assert is_quorum(voters, answering) == expected
+    answering = {
+        voter.host: replace(voter, **kinds[one])
+        for voter, one in zip(voters, answers, strict=True)
+        if one in kinds
+    }
+    assert is_quorum(voters, answering, silent_are_lost="!" in answers) == expected
 
 
 def test_a_third_of_a_fleet_that_dies_side_by_side_is_taken_over_after_one_wait():
@@ -312,6 +331,21 @@ def test_every_host_can_be_replaced_in_turn_and_each_segment_can_still_be_read(c
             }
 
     virtual_time.run(replace_all())
+
+
+def test_a_replacement_copies_a_long_log_with_few_requests():
+    async def requests():
+        async with fleets.fleet("one", 3) as world:
+            await asyncio.sleep(60.0)
+            world.disks[host := world.hosts[1]] = disk = Disk(world.new_id())
+            world.kill(world.processes[host], 0.0)
+            await asyncio.sleep(0.5)
+            while not world.stores[world.processes[host]].repair.is_whole():
+                await asyncio.sleep(0.05)
+            return len(disk.registers), world.processes[host].counts["requests"]
+
+    copied, asked = virtual_time.run(requests())
+    assert copied > 700 and asked < copied / 3
 
 
 def test_segments_whose_votes_were_left_unfinished_can_be_fetched_side_by_side():

@@ -15,6 +15,7 @@ from gridsieve.ledger import hosts, proof
 from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Log
 from gridsieve.ledger.member import Member
+from gridsieve.ledger.repair import Repair
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.watch import Pulse
 
@@ -34,6 +35,13 @@ def test_every_invariant_holds_and_a_verdict_comes(first):
 
 def test_no_damaged_store_passes_for_a_whole_one():
     assert 5 < sum(simulate(seed, "restored").verdict is not None for seed in range(30)) < 25
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_fleet_outlasts_a_blackout_or_its_replacement_and_is_not_misled_by_a_backup(seed):
+    for climate in "blackout", "rolling":
+        assert all(island.ended for island in simulate(seed, climate).islands)
+    assert simulate(seed, "backup").entries
 
 
 def test_an_heir_that_fences_as_a_watcher_publishes_its_disk_too():
@@ -62,7 +70,7 @@ BUGS = {
         "one value", "rough", hosts, "is_quorum", "2 * unbroken >", "2 * unbroken + 1 >=",
     ),
     "a disk's vote counts in full after a restart": (
-        "one value", "rough", hosts, "is_quorum", ".remembers(voter)", ".disk == voter.disk",
+        "one value", "rough", hosts, "is_quorum", ".remembers(then)", ".disk == then.disk",
     ),
     "a tombstone passes for the writer's own segment": (
         "a fenced writer confirms nothing", "shared", Log, "publish_next",
@@ -139,8 +147,19 @@ BUGS = {
     "a silent writer is never fenced": (
         "a verdict comes", "shared", Pulse, "see", "length != self.length", "True",
     ),
+    "a log waits for ever for a keeper that is lost": (
+        "every round runs", "blackout", HostsStore, "write_off_keepers",
+        "return is_new", "return False",
+    ),
+    "a backup counts as the disk itself": (
+        "one value", "backup", hosts, "is_quorum", "(originals or len(disks))", "len(disks)",
+    ),
+    "a host may go before its heirs have their copies": (
+        "all is saved", "rolling", Repair, "_repair", "while own.length < end:",
+        "own.length = end\n    while False:",
+    ),
     "a new keeper copies nothing": (
-        "lost copies are made again", "one", HostsStore, "repair", "self._logs_to_keep()", "[]",
+        "lost copies are made again", "one", Repair, "run", "self._logs_to_keep()", "[]",
     ),
 }  # fmt: skip
 

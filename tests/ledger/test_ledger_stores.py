@@ -14,7 +14,7 @@ from collections import defaultdict
 from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Thread
+from threading import Event, Thread
 from unittest.mock import Mock
 
 import pytest
@@ -26,7 +26,7 @@ from gridsieve.ledger.bucket import BucketStore
 from gridsieve.ledger.disk import SqliteDisk
 from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.hosts import HostsStore
-from gridsieve.ledger.registers import Read, Register
+from gridsieve.ledger.registers import Copy, Prepare, Read, Register, Value
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LARGEST_ENTRY, LEDGER, Damaged, Name, Voter
 from gridsieve.ledger.transport import Call, TcpNetwork
@@ -425,14 +425,59 @@ def test_a_read_that_outlasts_its_hosts_disk_prints_no_traceback(tmp_path, caplo
     assert "HostsStore" not in caplog.text
 
 
-def test_a_damaged_register_gives_no_vote(tmp_path):
+def test_a_damaged_register_gives_no_vote_until_a_copy_has_replaced_it(tmp_path):
     with closing(SqliteDisk(tmp_path / "a")) as disk:
         asyncio.run(disk.update("", FIRST, lambda _: Register((7, SERIES))))
     with closing(sqlite3.connect(tmp_path / "a")) as database, database:
         (data,) = database.execute("SELECT register FROM registers").fetchone()
         database.execute("UPDATE registers SET register = ?", (data.replace(b"\7", b"\1"),))
-    with closing(SqliteDisk(tmp_path / "a")) as disk, pytest.raises(OSError, match="damaged"):
-        asyncio.run(disk.update("", FIRST, lambda register: register))
+
+    async def check(store):
+        with pytest.raises(OSError, match="damaged"):
+            await store.answer(Prepare("", FIRST, (8, SERIES)))
+        await store.answer(Copy("", FIRST, Value(b"chosen", [], [])))
+        assert await store.get(FIRST) == b"chosen"
+
+    with closing(SqliteDisk(tmp_path / "a")) as disk:
+        asyncio.run(check(HostsStore(Voter("a", disk.id, ""), ["a"], Ledger(), disk, Mock())))
+
+
+def test_changes_that_wait_are_written_together_and_in_their_order(tmp_path):
+    def promise(register):
+        is_queued.wait()
+        return Register((register.promised[0] + 1, ""))
+
+    async def update(disk):
+        updates = asyncio.gather(*(disk.update("", FIRST, promise) for _ in range(50)))
+        await asyncio.sleep(0)
+        is_queued.set()
+        return [one.promised[0] for one in await updates]
+
+    with closing(SqliteDisk(tmp_path / "a")) as disk:
+        is_queued, disk._write = Event(), Mock(wraps=disk._write)
+        assert asyncio.run(update(disk)) == [*range(1, 51)] and disk._write.call_count <= 2
+
+
+@pytest.mark.parametrize("back", ["as it was", "as new files", "into the same file"])
+def test_a_disk_tells_that_it_was_put_back_from_a_backup(tmp_path, monkeypatch, back):
+    monkeypatch.setattr("gridsieve.ledger.disk._MEMORY", memory := tmp_path / "memory")
+    memory.mkdir()
+
+    def copy():
+        with closing(SqliteDisk(tmp_path / "own/a")) as disk:
+            return disk.copy
+
+    first = copy()
+    shutil.copytree(tmp_path / "own", tmp_path / "backup")
+    assert copy() == first
+    if back == "into the same file":
+        shutil.copyfile(tmp_path / "backup/a", tmp_path / "own/a")
+    else:
+        shutil.rmtree(memory)  # a reboot
+    if back == "as new files":
+        shutil.rmtree(tmp_path / "own")
+        (tmp_path / "backup").rename(tmp_path / "own")
+    assert copy() == copy() and (copy() == first) == (back == "as it was")
 
 
 @only_hosts

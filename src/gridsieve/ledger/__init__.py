@@ -9,7 +9,7 @@ in each *epoch*, and a round counts once it is in a segment that the store has c
     proof               how a reader notices a hole, a fork or an old copy
     log, watch, member  one writer's part in the protocol
     folder, bucket      stores on a file system and in S3
-    registers, hosts    the store on the hosts' own disks, with ``disk`` and ``transport``
+    registers, hosts    the store on the hosts' own disks, with ``disk``, ``transport``, ``repair``
 
 Only ``folder``, ``bucket``, ``disk`` and ``transport`` do I/O. The rest runs unchanged in a
 seeded simulation. journal/the-ledger.md has the reasons.

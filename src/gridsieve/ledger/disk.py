@@ -5,8 +5,9 @@ import errno
 import fcntl
 import os
 import sqlite3
+from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
@@ -15,7 +16,7 @@ from zlib import crc32
 from msgspec import msgpack
 
 from gridsieve.ledger.registers import Register
-from gridsieve.ledger.store import Name
+from gridsieve.ledger.store import Name, Rotten
 from gridsieve.system import folders
 
 # With the exclusive lock, a second start on this disk is refused, and no memory is shared, which a
@@ -31,17 +32,23 @@ CREATE TABLE IF NOT EXISTS registers (key TEXT PRIMARY KEY, crc INTEGER, registe
 """
 _MEMORY = Path("/dev/shm")
 _REGISTER = msgpack.Decoder(Register)
+_FS_IOC_GETVERSION = 0x80087601
+_COUNT = 12  # digits, with which a token begins
+
+Change = Callable[[Register], Register]
 
 
 class _Witness:
     """The token of a disk's last write, in the machine's memory, where no old copy brings it back.
 
-    A start that finds the same token on the disk knows that the disk has forgotten no vote.
+    A start that finds the same token on the disk knows that the disk has forgotten no vote. One
+    that finds an earlier token knows that it has.
     """
 
     def __init__(self, disk: str, tokens: tuple[str | None, ...]) -> None:
         self.line = _new_id()  # the starts that follow each other so have the same
         self._path = _MEMORY / f"gridsieve-{os.getuid()}-{sha256(disk.encode()).hexdigest()[:16]}"
+        self.saw_later_write = False
         self._descriptor: int | None = None
         with suppress(OSError), ExitStack() as exits:  # without one, each start is a new line
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
@@ -50,6 +57,7 @@ class _Witness:
             if os.fstat(descriptor).st_uid == os.getuid():
                 line, _, token = os.read(descriptor, 64).decode(errors="replace").partition(" ")
                 self.line = line if token in tokens else self.line
+                self.saw_later_write = token[:_COUNT] > (tokens[0] or "")[:_COUNT]
                 self._descriptor = descriptor
                 exits.pop_all()
 
@@ -66,12 +74,17 @@ class _Witness:
 
 
 class SqliteDisk:
-    """Its ``id`` is made with the database, so an empty disk inherits no vote."""
+    """Its ``id`` is made with the database, so an empty disk inherits no vote.
+
+    The changes that wait are written and synced together.
+    """
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
         self._path, self._is_closed = path, False
         self._witness: _Witness | None = None
         self._thread = ThreadPoolExecutor(1, "registers")
+        self._waiting: deque[tuple[str, Change, Future[Register]]] = deque()
+        self.copy = ""  # see ``Voter``
         if not read_only:
             folders.make(path.parent)
         with self._failing():
@@ -89,16 +102,18 @@ class SqliteDisk:
                 # A start that is killed between a write and its witness has told nobody of it.
                 tokens = self._database.execute("SELECT last, previous FROM tokens").fetchone()
                 self._witness = _Witness(self.id, tokens)
+                self._writes = int((tokens[0] or "0")[:_COUNT], 16)
+                self.copy = self._which_copy(self._witness.saw_later_write)
                 self._write()
         self.line = self._witness.line if self._witness else ""
 
-    async def update(
-        self, run: str, name: Name, change: Callable[[Register], Register]
-    ) -> Register:
+    async def update(self, run: str, name: Name, change: Change) -> Register:
         if self._is_closed:  # a read may still be under way as its host leaves
             raise OSError(errno.EBADF, "it has been closed", str(self._path))
-        loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._thread, self._update, f"{run}/{name}", change)
+        (outcome := Future[Register]()).set_running_or_notify_cancel()
+        self._waiting.append((f"{run}/{name}", change, outcome))
+        self._thread.submit(self._update_all)
+        return await asyncio.wrap_future(outcome)
 
     def close(self, *, for_good: bool = False) -> None:
         self._is_closed = True
@@ -116,27 +131,58 @@ class SqliteDisk:
         ((id,),) = self._database.execute("SELECT id FROM identity")
         return str(id)
 
+    def _which_copy(self, is_old: bool) -> str:
+        """A file that is put back is another to its file system. A whole disk's image is not."""
+        ((setbacks,),) = self._database.execute("PRAGMA user_version")
+        if is_old:
+            setbacks = int.from_bytes(os.urandom(3))
+            self._database.execute(f"PRAGMA user_version = {setbacks}")
+        return f"{self._path.stat().st_ino:x}-{_generation(self._path.parent):x}-{setbacks:x}"
+
     def _write(self, *rows: tuple[str, int, bytes]) -> None:
         assert self._witness is not None
-        token = _new_id()
+        self._writes += 1
+        token = f"{self._writes:0{_COUNT}x}{_new_id()}"
         with self._database:
             self._database.execute("BEGIN")
             self._database.executemany("INSERT OR REPLACE INTO registers VALUES (?, ?, ?)", rows)
             self._database.execute("UPDATE tokens SET previous = last, last = ?", (token,))
         self._witness.see(token)
 
-    def _update(self, key: str, change: Callable[[Register], Register]) -> Register:
-        with self._failing():
-            query = "SELECT crc, register FROM registers WHERE key = ?"
-            old = Register()
-            if row := self._database.execute(query, (key,)).fetchone():
-                if not isinstance(row[1], bytes) or row[0] != crc32(row[1]):
-                    raise sqlite3.DatabaseError(f"{key} is damaged")
-                old = _REGISTER.decode(row[1])
-            if (new := change(old)) != old:
-                data = msgpack.encode(new)
-                self._write((key, crc32(data), data))
-            return new
+    def _update_all(self) -> None:
+        batch = [self._waiting.popleft() for _ in range(len(self._waiting))]
+        changed: dict[str, Register] = {}
+        outcomes: list[Register | Exception]
+        try:
+            with self._failing():
+                outcomes = [self._update(key, change, changed) for key, change, _ in batch]
+                rows = ((key, msgpack.encode(register)) for key, register in changed.items())
+                if changed:
+                    self._write(*((key, crc32(data), data) for key, data in rows))
+        except Exception as error:
+            outcomes = [error] * len(batch)
+        for (*_, future), outcome in zip(batch, outcomes, strict=True):
+            if isinstance(outcome, Exception):
+                future.set_exception(outcome)
+            else:
+                future.set_result(outcome)
+
+    def _update(self, key: str, change: Change, changed: dict[str, Register]) -> Register | Rotten:
+        old = changed.get(key) or self._read(key)
+        new = change(old or Register())
+        if old is None and not new.chosen:
+            return Rotten(errno.EIO, f"{key} is damaged", str(self._path))
+        if new != old:
+            changed[key] = new
+        return new
+
+    def _read(self, key: str) -> Register | None:
+        """None if it is damaged."""
+        query = "SELECT crc, register FROM registers WHERE key = ?"
+        if (row := self._database.execute(query, (key,)).fetchone()) is None:
+            return Register()
+        is_intact = isinstance(row[1], bytes) and row[0] == crc32(row[1])
+        return _REGISTER.decode(row[1]) if is_intact else None
 
     @contextmanager
     def _failing(self) -> Iterator[None]:
@@ -151,6 +197,14 @@ def _read_only(path: Path) -> str:
     """Unless the database is called immutable, SQLite makes the write-ahead log that it lacks."""
     has_log = path.with_name(f"{path.name}-wal").exists()
     return "?mode=ro&vfs=unix-none" + ("" if has_log else "&immutable=1")
+
+
+def _generation(folder: Path) -> int:
+    """It tells a folder from an earlier one with the same inode. 0 if the file system has none."""
+    with suppress(OSError), ExitStack() as exits:
+        exits.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+        return int.from_bytes(fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(8)), "little")
+    return 0
 
 
 def _new_id() -> str:

@@ -120,7 +120,7 @@ class End(_Entry, frozen=True):
 
 
 class Decline(_Entry, frozen=True):
-    """The author has no room to own or help with these islands, beside those that it runs."""
+    """The author has no room to own or help with these islands, beside any that it runs."""
 
     islands: list[Count]
 

@@ -8,7 +8,6 @@ import asyncio
 import math
 import random
 from bisect import bisect_left
-from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Protocol
@@ -31,13 +30,23 @@ from gridsieve.ledger.registers import (
     is_quorum,
     vote,
 )
-from gridsieve.ledger.state import KEEPERS, VOTERS, Ledger
-from gridsieve.ledger.store import LEDGER, OWN_DISK_S, KeepersGone, Name, NoMajority, Store, Voter
+from gridsieve.ledger.repair import Repair
+from gridsieve.ledger.state import VOTERS, Ledger
+from gridsieve.ledger.store import (
+    LEDGER,
+    OWN_DISK_S,
+    KeepersGone,
+    Name,
+    NoMajority,
+    Rotten,
+    Store,
+    Voter,
+)
 
 _FIRST = Name(LEDGER, 0)
 _BALLOTS = 8  # that one call tries against other proposers
 _BACKOFF_S = 0.01
-_COPIES = 4  # of one log's segments, that a repair asks for at once
+_BULK, _BULK_BYTES = 1024, 2 << 20  # segments that one read brings, until they have so many bytes
 _FEW = 5  # hosts that are asked for an entry that its voters do not give
 _CHILDREN = 5  # that follow the ledger through one host
 _HEARD_S = 2.0  # an answer shows for so long that a host is there
@@ -50,7 +59,10 @@ class Disk(Protocol):
     async def update(
         self, run: str, name: Name, change: Callable[[Register], Register]
     ) -> Register:
-        """Change one register atomically, and return it once it would survive a power loss."""
+        """Change one register atomically, and return it once it would survive a power loss.
+
+        One that is damaged raises ``Rotten``, unless the change gives it its chosen value.
+        """
 
 
 class Network(Protocol):
@@ -71,29 +83,28 @@ class HostsStore(Store):
         self._newest: dict[str, tuple[int, list[Voter]]] = {}  # by log: a number, and its voters
         self._unfinished: dict[Name, Ballot] = {}  # the last such vote seen
         self._exist: dict[str, int] = {}  # by log: so many segments are known to be chosen
-        self._copied: dict[str, int] = {}  # by log: so many are known to be on this disk
-        self._to_keep: tuple[int, list[str]] = 0, []  # the logs, as of so many entries
+        self._written_off: set[str] = set()  # the logs whose silent keepers are taken for lost
         self._current_at = -math.inf  # when the voters last had no entry that this disk lacks
         self._parent: tuple[int, str | None] = 0, None  # as of so many entries
         self._failure: OSError | None = None  # of this host's disk
         self._heard: dict[str, tuple[Voter, float]] = {}  # by host: who last answered, and when
         self._asking: set[asyncio.Task[None]] = set()
+        self.repair = Repair(me, ledger, self)
 
     async def answer(self, request: Request) -> Reply:
         """This host's vote."""
         name, current_at = request.name, self._current_at
-        try:
-            register = await self._disk.update(request.run, name, lambda old: vote(old, request))
-        except OSError as error:
-            self._failure = error
-            raise
+        register = await self._vote(request)
         if isinstance(request, Accept) and request.run == self._run(name):
             self._learn_of(name)
         is_needed = isinstance(request, Read | Prepare) or (
             isinstance(request, Accept) and register.chosen
         )
         told = register if is_needed else replace(register, value=None)
-        return Reply(self._me, told, _now() - current_at)
+        following = (
+            await self._following(request) if isinstance(request, Read) and told.chosen else []
+        )
+        return Reply(self._me, told, _now() - current_at, following)
 
     async def create(self, name: Name, value: bytes) -> bytes:
         name.check_size(len(value))
@@ -134,45 +145,62 @@ class HostsStore(Store):
             raise NoMajority("too few hosts answer to begin a run", missing)
         return [replies[host].voter for host in sorted(hosts)]
 
-    async def repair(self) -> None:
-        """Copy what this host is to keep, and lacks. To be called again and again."""
-        logs, before = deque[str](), None
+    def write_off_keepers(self, log: str) -> bool:
+        is_new = log not in self._written_off
+        self._written_off.add(log)
+        return is_new
 
-        async def work() -> None:
-            while logs:
-                await self._repair(logs.popleft())
+    async def copy(self, first: Name, count: int) -> int:
+        """From this disk, if that has them. Else from the first host that has the first."""
+        run, bulk = self._run(first), Read(self._run(first), first, count - 1)
+        for reply in (await self._ask([self._me.host], bulk, bool)).values():
+            if reply.register.chosen:
+                return 1 + len(reply.following)
+        replies = await self._look_for(first)
+        values = [await self._settle(first, replies) or await self._fetch(first)]
+        sources = [host for host, reply in replies.items() if reply.register.chosen and bulk.more]
+        for reply in (await self._ask(sources, bulk, bool)).values():
+            values += reply.following
+        names = (Name(first.series, first.number + at) for at in range(len(values)))
+        await asyncio.gather(
+            *(self._vote(Copy(run, *one)) for one in zip(names, values, strict=True))
+        )
+        return len(values)
 
-        while before != (before := dict(self._copied)):  # it may have learned of more meanwhile
-            logs.extend(self._logs_to_keep())
-            await asyncio.gather(*(work() for _ in range(KEEPERS)))
+    def known_length(self, log: str) -> int:
+        return self._exist.get(log, 0)
 
-    def needs(self, host: str) -> bool:
-        """Whether this host has yet to move its log's votes, or copy logs, before that one goes."""
-        for writer in self._ledger.on_host(self._me.host):
-            voters = self._newest.get(writer.id, (0, writer.join.keepers))[1]
-            if host in (one.host for one in voters) and voters != self._keepers(writer.id):
-                return True
-        ends = ((log, self._ledger.writers[log].end or 0) for log in self._logs_to_keep())
-        return any(self._copied.get(log, 0) < end for log, end in ends)
+    def is_with_its_keepers(self, log: str) -> bool:
+        first = 0, self._ledger.writers[log].join.keepers
+        return self._newest.get(log, first)[1] == self._keepers(log)
 
     async def close(self) -> None:
         for task in self._asking:
             task.cancel()
         await asyncio.gather(*self._asking, return_exceptions=True)
 
-    async def _repair(self, log: str) -> None:
-        async def copy(name: Name) -> bool:
-            with suppress(OSError):
-                await self.answer(Copy(self._run(name), name, await self._fetch(name)))
-                return True
-            return False
+    async def _vote(self, request: Request) -> Register:
+        try:
+            return await self._disk.update(
+                request.run, request.name, lambda old: vote(old, request)
+            )
+        except OSError as error:
+            if not isinstance(error, Rotten):
+                self._failure = error
+            raise
 
-        end = self._ledger.writers[log].end or self._exist.get(log, 0)
-        for first in range(self._copied.get(log, 0), end, _COPIES):
-            numbers = range(first, min(first + _COPIES, end))
-            if not all(await asyncio.gather(*(copy(Name(log, one)) for one in numbers))):
-                return
-            self._copied[log] = numbers.stop
+    async def _following(self, read: Read) -> list[Value]:
+        """It reads ever more at once, as it cannot know their sizes."""
+        found, series, first = list[Value](), read.name.series, read.name.number + 1
+        most = min(read.more, _BULK)
+        while len(found) < most and sum(len(one.data) for one in found) < _BULK_BYTES:
+            numbers = range(first + len(found), first + min(2 * len(found) + 1, most))
+            reads = (self._vote(Read(read.run, Name(series, number))) for number in numbers)
+            for register in await asyncio.gather(*reads, return_exceptions=True):
+                if isinstance(register, BaseException) or not (register.chosen and register.value):
+                    return found
+                found.append(register.value)
+        return found
 
     def _learn_of(self, name: Name) -> None:
         """A series has no holes, so all names before it are chosen."""
@@ -192,12 +220,6 @@ class HostsStore(Store):
             return keepers
         self._send((one.host for one in keepers), Read(self._run(name), name))
         return voters
-
-    def _logs_to_keep(self) -> list[str]:
-        if self._to_keep[0] != len(self._ledger):
-            logs = [log for log in self._ledger.writers if self._me in self._keepers(log)]
-            self._to_keep = len(self._ledger), logs
-        return self._to_keep[1]
 
     def _everybody(self) -> list[str]:
         return list(dict.fromkeys([*self._hosts, *(one.host for one in self._ledger.live())]))
@@ -286,11 +308,12 @@ class HostsStore(Store):
     async def _search(self, name: Name, likely: Iterable[str] = ()) -> Value | None:
         if name.series == LEDGER:
             return await self._settle(name, await self._read([*likely, *self._a_few()], name))
-        # New keepers may make a quorum that lacks it, while the slowest has it.
-        replies = await self._read((one.host for one in self._keepers(name.series)), name)
-        return _chosen(replies) or await self._settle(
-            name, await self._read(self._everybody(), name)
-        )
+        return await self._settle(name, await self._look_for(name))
+
+    async def _look_for(self, segment: Name) -> Replies:
+        """New keepers may make a quorum that lacks it, while the slowest has it."""
+        replies = await self._read((one.host for one in self._keepers(segment.series)), segment)
+        return replies if _chosen(replies) else await self._read(self._everybody(), segment)
 
     async def _read(
         self, hosts: Iterable[str], name: Name, voters: list[Voter] | None = None
@@ -327,28 +350,36 @@ class HostsStore(Store):
                 promises = await self._poll(own.voters, Prepare(run, name, ballot))
                 if chosen := _chosen(promises):
                     return chosen
-                if not _is_quorum(own.voters, promises := _granting(promises, ballot)):
+                if not self._may_decide(name, own.voters, promises := _granting(promises, ballot)):
                     continue
                 value = _highest(promises).value or own
             replies = await self._poll(own.voters, Accept(run, name, ballot, value))
             if chosen := _chosen(replies):
                 return chosen
-            if _is_quorum(own.voters, _granting(replies, ballot)):
+            if self._may_decide(name, own.voters, _granting(replies, ballot)):
                 self._send((one.host for one in own.voters), Commit(run, name, ballot))
                 return value
         raise TimeoutError(f"other hosts keep proposing values for {name}")
 
     async def _poll(self, voters: list[Voter], request: Prepare | Accept) -> Replies:
         def is_enough(replies: Replies) -> bool:
-            return _chosen(replies) is not None or _is_quorum(voters, replies)
+            return _chosen(replies) is not None or self._may_decide(request.name, voters, replies)
 
         replies = await self._ask((voter.host for voter in voters), request, is_enough)
         self._ballot = max([self._ballot, *(one.register.promised[0] for one in replies.values())])
         if not is_enough(replies):
             if silent := [one.host for one in voters if one.host not in replies]:
                 raise NoMajority("too few hosts answer to confirm anything", silent)
-            raise NoMajority("too many of the hosts' disks were replaced to confirm anything")
+            raise NoMajority(
+                "too many of the hosts' disks were replaced, or are backups, to confirm anything"
+            )
         return replies
+
+    def _may_decide(self, name: Name, voters: list[Voter], replies: Replies) -> bool:
+        """What a fenced log holds has been decided, so no vote on that waits for a lost keeper."""
+        writer = self._ledger.writers.get(name.series)
+        is_past = writer is not None and name.number < (writer.end or 0)
+        return _is_quorum(voters, replies, is_past or name.series in self._written_off)
 
     async def _ask(
         self, hosts: Iterable[str], request: Request, is_enough: Callable[[Replies], bool]
@@ -394,8 +425,9 @@ def run_of(name: Name, run: str) -> str:
     return "" if name == _FIRST else run
 
 
-def _is_quorum(voters: list[Voter], replies: Replies) -> bool:
-    return is_quorum(voters, {host: reply.voter for host, reply in replies.items()})
+def _is_quorum(voters: list[Voter], replies: Replies, silent_are_lost: bool = False) -> bool:
+    answering = {host: reply.voter for host, reply in replies.items()}
+    return is_quorum(voters, answering, silent_are_lost=silent_are_lost)
 
 
 def _granting(replies: Replies, ballot: Ballot) -> Replies:

@@ -209,11 +209,15 @@ class Member:
         await self._append_own(next_entry)
 
     async def decline(self, epochs: Mapping[int, int]) -> bool:
-        """These epochs, of which it has logged nothing. False if it has no other islands."""
+        """These epochs, of which it has logged nothing. False if nobody could ever run them."""
 
         def next_entry() -> Decline | None:
             islands = self._current(epochs)
-            return Decline(self.id, islands) if 0 < len(islands) < len(self._writer.runs) else None
+            others = (one for one in self.ledger.live() if one.host != self.me.host)
+            may_wait = len(islands) < len(self._writer.runs)
+            if islands and (may_wait or not all(one.has_no_room for one in others)):
+                return Decline(self.id, islands)
+            return None
 
         self._has_relieved = True
         await self._append_own(next_entry)
@@ -436,7 +440,7 @@ class Member:
             if pulse.silent_s >= wait_s:
                 pulse.see(await self._fence(writer, length))  # the reads may have been out of date
         except (NoMajority, Damaged, FileNotFoundError):
-            if pulse.silent_s >= 2 * wait_s:
+            if pulse.silent_s >= 2 * wait_s and not self._store.write_off_keepers(writer.id):
                 strand = Strand(self.id, writer.id)  # unless an entry turns up that its log needs
                 await self._append_own(
                     lambda: strand if writer.live and len(ledger) == as_of else None

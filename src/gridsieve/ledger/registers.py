@@ -36,7 +36,7 @@ class _Request(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Read(_Request, frozen=True):
-    pass
+    more: Count = 0  # of the chosen values that follow it, as far as one reply holds them
 
 
 class Prepare(_Request, frozen=True):
@@ -71,6 +71,7 @@ class Reply(Struct, frozen=True, array_like=True):
     voter: Voter  # who answers at that host now
     register: Register
     ledger_age_s: float = math.inf  # how long ago the voters had no entry that this host lacks
+    following: list[Value] = []
 
 
 def vote(register: Register, request: Request) -> Register:
@@ -89,18 +90,24 @@ def vote(register: Register, request: Request) -> Register:
     return register
 
 
-def is_quorum(voters: list[Voter], answering: Mapping[str, Voter]) -> bool:
+def is_quorum(
+    voters: list[Voter], answering: Mapping[str, Voter], *, silent_are_lost: bool = False
+) -> bool:
     """``answering`` has, by host, who has agreed there.
 
-    A host that has rebooted may have an old copy of its disk, and cannot know. So it takes a
+    A host that has rebooted may have an old image of its disk, and cannot know. So it takes a
     majority that remember all their votes, or else every host. Then a host with a new disk is the
-    operator's word that its old one is gone, and half of the disks must remain.
+    operator's word that its old one is gone, and half of the disks must remain. A backup does not
+    count among those, unless the whole run is put back from backups.
+
+    If all that answer have rebooted, as after a power loss, the silent may be taken for lost.
     """
-    present = [voter for voter in voters if voter.host in answering]
-    unbroken = sum(answering[voter.host].remembers(voter) for voter in present)
+    present = [(voter, answering[voter.host]) for voter in voters if voter.host in answering]
+    unbroken = sum(now.remembers(then) for then, now in present)
     if 2 * unbroken > len(voters):
         return True
-    if present != voters:
-        return False
-    disks = sum(voter.disk in ("", answering[voter.host].disk) for voter in voters)
-    return 2 * disks >= len(voters)
+    disks = [(then, now) for then, now in present if then.disk in ("", now.disk)]
+    originals = sum(then.copy in ("", now.copy) for then, now in disks)
+    if len(present) < len(voters):
+        return silent_are_lost and not unbroken and 2 * originals > len(voters)
+    return 2 * (originals or len(disks)) >= len(voters)

@@ -85,6 +85,7 @@ class Writer:
     owns: set[int] = field(default_factory=set)
     helps: set[int] = field(default_factory=set)
     full_with: set[int] = field(default_factory=set)  # the islands that it ran when it declined any
+    has_no_room: bool = False  # it declined, and ran none. It is asked again once a host has gone.
 
     @property
     def runs(self) -> set[int]:
@@ -93,7 +94,7 @@ class Writer:
     @property
     def is_full(self) -> bool:
         """Until it has given up one of those."""
-        return bool(self.full_with)
+        return bool(self.full_with) or self.has_no_room
 
     def give_up(self, island: int) -> None:
         self.owns.discard(island)
@@ -131,6 +132,7 @@ class Ledger:
         self.notes: dict[str, list[Note]] = {}  # by topic
         self.vacant: set[int] = set()  # the islands that wait for an owner
         self.verdict: Verdict | None = None
+        self.regrouped = 0  # so many entries, up to the last that changed the writers or voters
         self.voters: list[list[Voter]] = [[]]  # by entry, up to the next one
         self._ring: list[tuple[str, str]] = []  # the host and id of each writer that is not fenced
 
@@ -239,6 +241,8 @@ class Ledger:
         self._heads.append(Head(len(self.values), digest))
         self.entries.append(entry)
         self.voters.append(voters)
+        if isinstance(entry, Join | Fence | Strand | ChangeVoters):
+            self.regrouped = len(self)
 
     def learn(self, number: int, value: bytes) -> None:
         """Apply what a store holds, unless that has been done meanwhile."""
@@ -285,8 +289,8 @@ class Ledger:
                 return "that promise has been broken before"
             case Release() | End():
                 return self._unless_closing(entry)
-            case Decline() if not self.writers[entry.author].runs > {*entry.islands}:
-                return "its author must run those islands, and others"
+            case Decline() if not self.writers[entry.author].runs >= {*entry.islands}:
+                return "its author does not run those islands"
             case Abandon() if not self.writers[entry.author].owns >= {*entry.islands}:
                 return "its author does not own those islands"
             case Decline() | Abandon():
@@ -369,7 +373,7 @@ class Ledger:
             else:
                 self.islands[number].helpers.remove(writer.id)
                 writer.give_up(number)
-        writer.full_with = writer.runs
+        writer.full_with, writer.has_no_room = writer.runs, not writer.runs
 
     def _fence(self, writer: Writer, entry: Fence) -> None:
         """Its heir gets its islands, since their stores may be on that host's disk."""
@@ -395,6 +399,8 @@ class Ledger:
                 island.helpers.append(heir.id)
                 heir.helps.add(number)
         writer.helps = set()
+        for other in self.live() if heir is None else ():
+            other.has_no_room = False
 
     def _newest(self, host: str) -> Iterator[Voter]:
         """Each host's latest live start, around the ring."""

@@ -29,6 +29,10 @@ class Inconsistent(Damaged):
     """The parts of a history do not belong together, as those of two copies that both went on."""
 
 
+class Rotten(OSError):
+    """A host's copy of one name is damaged. Its disk serves all others."""
+
+
 class NoMajority(ConnectionError):
     """Too few of the disks that decide a name answer. They may be gone for good."""
 
@@ -81,6 +85,9 @@ class Voter(Struct, frozen=True, array_like=True):
     disk: str
     start: str  # it outlasts a writer that is fenced, so that the host keeps its vote
     line: str = ""  # it shares this with the earlier starts whose votes its disk surely has
+    copy: str = (
+        ""  # it changes if the disk's files are put back from a backup, as far as that shows
+    )
 
     def remembers(self, earlier: "Voter") -> bool:
         """Whether it surely has every vote that the other has given."""
@@ -137,6 +144,10 @@ class Store(ABC):
         Readers may get either from then on, and a store need not do it.
         """
         return
+
+    def write_off_keepers(self, log: str) -> bool:
+        """Take those that stay silent for lost. False if that changes nothing."""
+        return False
 
     async def first_voters(self) -> list[Voter]:
         """For a new run. A store that the hosts share needs none."""

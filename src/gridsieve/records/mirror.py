@@ -173,6 +173,9 @@ class Mirror(Store):
             if copy and isinstance(decode_segment(name, await inner.create(name, copy)), Tombstone):
                 return
 
+    def write_off_keepers(self, log: str) -> bool:
+        return self._inner is not None and self._inner.write_off_keepers(log)
+
     async def first_voters(self) -> list[Voter]:
         return await self._inner.first_voters() if self._inner else []
 

@@ -1,10 +1,12 @@
 """How hosts find their run, or begin it. These seats are real, and have no launcher."""
 
+import asyncio
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import count
+from threading import Event
 
 import pytest
 from live_rigs import NAMES, scenario, wait_for
@@ -16,6 +18,7 @@ from gridsieve.engine.cluster import parts, terms
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Report
 from gridsieve.ledger.store import Damaged
 from gridsieve.records.mirror import read_ledger
@@ -399,6 +402,30 @@ def test_with_one_of_three_lost_another_restarts_if_it_surely_has_its_votes(
     else:
         with pytest.raises(SimulatorError, match="it needs each of them"):
             disks.seat(1, folder=folder, wait_s=BRIEF_S).join()
+
+
+def test_a_host_that_leaves_stays_until_the_replacement_before_it_has_its_copies(
+    disks, monkeypatch
+):
+    may_copy, copy = Event(), HostsStore.copy
+
+    async def slowly(self, first, count):
+        while not may_copy.is_set():
+            await asyncio.sleep(0.01)
+        return await copy(self, first, count)
+
+    _, second, third = disks.begin()
+    assert second.leave(PATIENT_S) and not second.is_needed
+    disks.close(second)
+    monkeypatch.setattr("gridsieve.ledger.repair._STALLED_S", PATIENT_S)
+    monkeypatch.setattr(HostsStore, "copy", slowly)
+    (new,) = disks.join(disks.seat(1))
+    assert new.is_catching_up()
+    assert third.leave(4.0, lambda _: may_copy.set()) and may_copy.is_set()
+    assert not third.is_needed and not new.is_catching_up()
+    disks.close(third)
+    new.leave(BRIEF_S)
+    assert new.is_needed  # one host alone would be left
 
 
 def test_an_alias_leads_the_others_to_a_replacement(disks, tmp_path):

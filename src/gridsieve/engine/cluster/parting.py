@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.hosts import Hosts
@@ -21,12 +21,21 @@ NEEDED = "needed"  # the topic by which a host that has left asks whether its di
 _PING_S, _LOOK_S = 0.5, 0.1
 
 
+class Need(Struct):
+    """A host's answer to one that has left. One that is out of the run itself gives none."""
+
+    is_whole: bool  # else it lacks copies or votes, or is leaving too
+    is_catching_up: bool = False
+
+
 class Parting:
     def __init__(
         self, hosts: Hosts, contacts: Contacts, ledger: Ledger, read: Callable[[], Awaitable[None]]
     ) -> None:
         self._hosts, self._contacts, self._ledger, self._read = hosts, contacts, ledger, read
         self.dismissed_by: int | None = None  # the host that has made the folder
+        self.is_needed = True  # its disk, as far as it has heard since it left
+        self.is_being_copied = False  # a host that is to take its place gets further
         self._dismissed = asyncio.Event()
         self._heard: int | None = None  # the host that it stands by for, if that has just answered
         contacts.handlers |= {_VERDICT: self._hear_verdict, _DISMISSAL: self._hear_dismissal}
@@ -36,10 +45,16 @@ class Parting:
         """Go on voting until others have taken this host's votes, and have copies of its logs."""
         ledger, host = self._ledger, host_key(self._hosts.here)
         while True:
-            neighbors = self._neighbors()
-            is_voter = host in (voter.host for voter in ledger.voters[-1])
-            is_needed = is_voter and ledger.voters[-1] != ledger.wanted_voters()
-            if not (is_needed or await self._contacts.any_says(neighbors, NEEDED, host.encode())):
+            answers = await self._ask_needs()
+            needs = [need for need in answers if need]
+            self.is_being_copied = any(need.is_catching_up for need in needs)
+            voters = ledger.voters[-1]
+            staying = {writer.join.voter for writer in ledger.live()}.intersection(voters)
+            has_heirs = len(needs) == len(answers) >= KEEPERS - 1 and 2 * len(staying) > len(voters)
+            is_voter = host in (voter.host for voter in voters) and voters != ledger.wanted_voters()
+            is_done = not is_voter and all(need.is_whole for need in needs)
+            self.is_needed = not (is_done and has_heirs)
+            if is_done:
                 return
             await asyncio.sleep(_LOOK_S)
             with suppress(OSError):
@@ -61,6 +76,17 @@ class Parting:
             await self._attend(senior, wait_s if senior in live else 0.0)
         if (maker := self.dismissed_by) is not None:
             await self._tell({*self._neighbors()} - {maker}, _DISMISSAL, maker)
+
+    async def _ask_needs(self) -> list[Need | None]:
+        answers = dict[int, Need | None].fromkeys(self._neighbors())
+
+        async def ask(index: int) -> None:
+            with suppress(OSError):
+                answer = await self._contacts.call(index, Call(NEEDED, b""))
+                answers[index] = msgpack.decode(answer, type=Need | None)
+
+        await each(list(answers), ask)
+        return list(answers.values())
 
     async def _attend(self, senior: int, wait_s: float) -> None:
         now = asyncio.get_running_loop().time

@@ -13,6 +13,8 @@ from pathlib import Path
 from threading import local
 from typing import TypeVar
 
+from msgspec import msgpack
+
 from gridsieve import plugins
 from gridsieve.control.law import LAW
 from gridsieve.engine.cluster import terms
@@ -23,7 +25,7 @@ from gridsieve.engine.cluster.inputs import Inputs
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.log_reader import LogReader
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
-from gridsieve.engine.cluster.parting import NEEDED, Parting
+from gridsieve.engine.cluster.parting import NEEDED, Need, Parting
 from gridsieve.engine.cluster.stores import open_store
 from gridsieve.errors import InputError, MachineError, Superseded
 from gridsieve.ledger.entries import Entry, Order, Start, Takeover, Verdict
@@ -123,6 +125,17 @@ class Seat:
         if self.alone:
             return not self._may_run
         return _REFUSAL in self._ledger.notes and self._is_founder()
+
+    @property
+    def is_needed(self) -> bool:
+        """After ``leave``: whether the run could not lose this disk, and then another."""
+        return self._disks is not None and self._parting.is_needed and not self.has_verdict
+
+    def is_catching_up(self) -> bool:
+        """Whether it came late, and has yet to get its copies of the logs, or its votes."""
+        if self._disks is None or self._is_founder():
+            return False
+        return not self._on_loop(self._disks.repair.is_whole)
 
     @property
     def is_calling_roll(self) -> bool:
@@ -315,15 +328,22 @@ class Seat:
     def conclude(self, payload: bytes, as_of: int) -> Verdict | None:
         return self.loop.run(self.member.conclude(payload, as_of))
 
-    def leave(self, wait_s: float) -> bool:
-        """After the last cut. False: the store still lacks some of what this disk has."""
+    def leave(self, wait_s: float, note: Callable[[str], object] = str) -> bool:
+        """After the last cut. False: the store still lacks some of what this disk has.
+
+        It stays beyond the wait while another host copies what few others have.
+        """
         assert self._running is not None
         deadline, self.is_leaving = time.monotonic() + wait_s, True
         self._on_loop(self.member.leave)
         self._running.is_done(wait_s)
-        if self._needs is not None and not self.ledger.is_live(self.writer):
+        if self._disks is not None and not self.ledger.is_live(self.writer):
             with closing(self.loop.start(self._parting.hand_over())) as handing_over:
-                handing_over.is_done(max(0.0, deadline - time.monotonic()))
+                is_done = handing_over.is_done(max(_TICK_S, deadline - time.monotonic()))
+                if not is_done and self._parting.is_being_copied:
+                    note("this host stays until another has copied the logs on its disk")
+                while self._parting.is_being_copied and not handing_over.is_done(_LOOK_S):
+                    pass
         return self.confirmed == self.count
 
     def serve(self, topic: str, handler: Callable[[bytes], bytes]) -> None:
@@ -365,7 +385,7 @@ class Seat:
 
     async def _open(self) -> Joining:
         remembered = self.folder if read_ledger(self.folder).entries else None
-        self.store, self._spool, self._me, place, self._needs = await open_store(
+        self.store, self._spool, self._me, place, self._disks = await open_store(
             self._keeping, self.hosts, self.folder, self._ledger, self.contacts
         )
         patience = self._patience, 2 * self.silence_s
@@ -465,12 +485,14 @@ class Seat:
         is_in_the_run = self._running is not None and not self._running.is_done()
         return YES if is_in_the_run and self._idle_s < self.silence_s else NO
 
-    async def _tell_need(self, host: bytes) -> bytes:
+    async def _tell_need(self, _: bytes) -> bytes:
         """A host that is leaving too needs the other's vote until it has fenced itself."""
         await self._read()
-        if not self._ledger.is_live(self.contacts.writer) or self._needs is None:
-            return NO
-        return YES if self.is_leaving or self._needs(host.decode()) else NO
+        if not self._ledger.is_live(self.contacts.writer) or (disks := self._disks) is None:
+            return msgpack.encode(None)
+        if self.is_leaving:
+            return msgpack.encode(Need(is_whole=False))
+        return msgpack.encode(Need(disks.repair.is_whole(), disks.repair.is_catching_up()))
 
 
 def _has_placed(entries: list[Entry]) -> bool:

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-from collections.abc import Callable
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
@@ -20,7 +19,7 @@ from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import OWN_FOLDER, SHARED, Name, Store, Voter
 from gridsieve.records.mirror import Mirror
 
-_REPAIR_S = 1.0
+_REPAIR_S, _LOOKS = 1.0, 5
 
 
 class Opened(NamedTuple):
@@ -28,7 +27,7 @@ class Opened(NamedTuple):
     spool: Spool
     me: Voter
     place: str  # for messages
-    needs: Callable[[str], bool] | None = None  # on the hosts' disks: see ``HostsStore.needs``
+    disks: HostsStore | None = None  # if the run is kept on the hosts' own
 
 
 class _OwnStore(Mirror):
@@ -81,19 +80,24 @@ async def open_store(
     disk = SqliteDisk(folder / REGISTERS)
     exits.callback(lambda: disk.close(for_good=ledger.verdict is not None or not ledger.entries))
     contacts.handlers |= Holdings(folder, disk).handlers()
-    me = Voter(me.host, disk.id, me.start, disk.line)
+    me = Voter(me.host, disk.id, me.start, disk.line, disk.copy)
     everybody = [host_key(index) for index in range(len(hosts.names))]
     store = HostsStore(me, everybody, ledger, disk, contacts.votes)
     contacts.vote = store.answer
     exits.push_async_callback(store.close)
     exits.callback(setattr, contacts, "vote", None)
-    (await exits.enter_async_context(Tasks())).start(_keep_repairing(store))
+    (await exits.enter_async_context(Tasks())).start(_keep_repairing(store, ledger))
     return Opened(
-        Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' folders", store.needs
+        Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' folders", store
     )
 
 
-async def _keep_repairing(store: HostsStore) -> None:
+async def _keep_repairing(store: HostsStore, ledger: Ledger) -> None:
+    """Sooner once a host has come or gone, as one that leaves waits for it."""
     while True:
-        await asyncio.sleep(_REPAIR_S)
-        await store.repair()
+        regrouped = ledger.regrouped
+        await store.repair.run()
+        for _ in range(_LOOKS):
+            await asyncio.sleep(_REPAIR_S / _LOOKS)
+            if ledger.regrouped != regrouped or store.repair.is_catching_up():
+                break
