@@ -147,8 +147,14 @@ def run(
     early = _Early(out, bar.stop)
     early.feeds = fed
     verdicts = Verdicts(workers, fail_fast, early.tell, None if tables else [])
+
+    def time_out() -> bool:
+        """Another host's timeout may have ended the run, whose folder is then still to be made."""
+        verdicts.has_timed_out = True
+        return machines is None or machines.is_alone or verdicts.conclusion is None
+
     try:
-        with deadline(timeout), bar:
+        with deadline(timeout, time_out), bar:
             recording.record(
                 scenario,
                 out,

@@ -1,7 +1,7 @@
 """``--timeout``: stop a run after so many seconds, as Ctrl-C does."""
 
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import click
@@ -20,7 +20,8 @@ timeout_option = click.option(
 
 
 @contextmanager
-def deadline(seconds: float | None) -> Iterator[None]:
+def deadline(seconds: float | None, is_heeded: Callable[[], bool] = lambda: True) -> Iterator[None]:
+    """``is_heeded`` is asked as the time runs out."""
     if seconds is None:
         yield
         return
@@ -30,8 +31,8 @@ def deadline(seconds: float | None) -> Iterator[None]:
 
     def expire(*_: object) -> None:
         nonlocal expired
-        expired = True
-        interrupt()
+        if expired := is_heeded():
+            interrupt()
 
     signal.signal(signal.SIGALRM, expire)
     signal.setitimer(signal.ITIMER_REAL, seconds)

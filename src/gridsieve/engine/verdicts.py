@@ -23,6 +23,7 @@ class Verdicts:
     tell: Callable[[Verdict], None] = lambda _: None  # is called before the tables are made
     islands: list[str] | None = None  # whose long tables to make; by default all, if they fit
     announced: set[tuple[str, str]] = field(default_factory=set)  # each break's island and promise
+    has_timed_out: bool = False  # the caller's interrupt is meant for the whole run
     conclusion: Conclusion | None = None
     sealed: bool = False  # the folder was finished from that conclusion
     stood_in: Path | None = None  # the run folder, if this host has taken the place of host 0

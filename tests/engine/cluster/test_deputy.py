@@ -1,6 +1,7 @@
 """If host 0 stays away, the first host that answers gives the verdict."""
 
 import json
+import signal
 
 import pytest
 from live_rigs import NAMES, hijack, scenario, wait_for
@@ -78,6 +79,16 @@ def test_the_host_that_is_giving_the_verdict_may_be_lost(part, write, patched, m
         host.ends(status)
     assert hosts[1].summary == json.loads(as_json(judge.judge(hosts[1].out)))
     assert hosts[1].summary["status"] == "held" and hosts[1].manifest["complete"]
+
+
+def test_the_timeout_of_any_host_ends_the_run_with_its_verdict(part, write):
+    write("open_ended = true\n" + scenario(10**6, islands=2))
+    first, second = part(0, 2), part(1, 2, "--timeout", 1000)
+    first.logs(20)
+    second.process.send_signal(signal.SIGALRM)
+    for host in first, second:
+        host.ends(0)
+    assert first.summary["status"] == "held"
 
 
 def test_a_part_that_host_0_started_saves_the_verdict(start, write):

@@ -47,7 +47,7 @@ def test_a_name_may_be_an_alias_in_ssh_config(tmp_path):
     options = {"ssh": f"ssh -F {tmp_path / 'config'}"}
     assert parse({"names": f"{NAMES[0]},me@far.invalid"} | options).addresses() == NAMES[:2]
     with pytest.raises(InputError, match=r"'other\.invalid' has no IPv4 address"):
-        parse({"names": f"{NAMES[0]},other.invalid"} | options).addresses()
+        parse({"names": f"{NAMES[0]},other.invalid"} | options).require_names()
 
 
 def test_an_alias_is_looked_up_again_for_a_replacement(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -426,6 +427,46 @@ def test_a_host_that_leaves_stays_until_the_replacement_before_it_has_its_copies
     disks.close(third)
     new.leave(BRIEF_S)
     assert new.is_needed  # one host alone would be left
+
+
+def test_a_host_that_rejoins_by_its_first_command_finds_anothers_replacement(disks):
+    _, second, third = disks.begin()
+    disks.close(second)
+    (new,) = disks.join(disks.seat(1, names=[NAMES[0], "127.0.0.9", NAMES[2]]))
+    new.serve("greeting", bytes.upper)
+    wait_for(lambda: not new.is_catching_up())
+    disks.close(third)
+    (again,) = disks.join(disks.seat(2, folder=third.folder))
+    assert again.call(new.writer, "greeting", b"hello") == b"HELLO"
+    assert again.address_of(new.writer) == "127.0.0.9"
+
+
+def test_a_host_rejoins_although_the_name_of_a_dead_one_is_gone(disks, monkeypatch):
+    known = dict(zip(names := ["alder", "birch", "cedar"], NAMES, strict=False))
+    monkeypatch.setattr(
+        socket,
+        "gethostbyname",
+        lambda name: socket.inet_ntoa(socket.inet_aton(known.get(name, name))),
+    )
+    options = {"names": names, "ssh": "true"}
+    _, second, third = disks.join(*(disks.seat(index, **options) for index in range(3)))
+    disks.close(third)
+    disks.close(second)
+    del known["cedar"]
+    (again,) = disks.join(disks.seat(1, folder=second.folder, **options))
+    wait_for(lambda: again.confirmed)
+    with pytest.raises(InputError, match="'cedar' has no IPv4 address"):
+        disks.seat(0, port=free_port(), **options).join()
+
+
+def test_a_name_server_that_hangs_holds_up_no_call_to_a_known_host(disks, monkeypatch):
+    first, second = disks.begin(2)
+    is_back = Event()
+    monkeypatch.setattr(socket, "gethostbyname", lambda name: is_back.wait() and name)
+    try:
+        assert first.address_of(second.writer) == NAMES[1]
+    finally:
+        is_back.set()
 
 
 def test_an_alias_leads_the_others_to_a_replacement(disks, tmp_path):

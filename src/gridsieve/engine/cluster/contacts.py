@@ -1,13 +1,11 @@
 """How a host reaches the others and is reached. All of it runs on the hosts' loop."""
 
-import asyncio
 import errno
-import math
 import socket
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, closing, suppress
 
+from gridsieve.engine.cluster.addresses import Addresses
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import Tasks, each
 from gridsieve.errors import InputError
@@ -20,8 +18,6 @@ from gridsieve.ledger.transport import Call, TcpNetwork
 PING = "ping"  # the topic that every host serves
 
 YES, NO = b"yes", b""
-
-_ALIAS_S = 2.0  # between two questions to ssh, each of which starts a process
 
 Handler = Callable[[bytes], Awaitable[bytes]]
 
@@ -42,7 +38,7 @@ class Contacts:
         self.votes, self.calls = (
             TcpNetwork(secret, self._locate, self._start_of) for _ in range(2)
         )
-        self._asked_at: dict[str, float] = {}  # by name
+        self._addresses = Addresses(hosts)
         self._hosts, self._secret, self._ledger = hosts, secret, ledger
 
     async def listen(self, exits: AsyncExitStack, address: str) -> None:
@@ -77,13 +73,13 @@ class Contacts:
         return any(answers)
 
     def name_of(self, index: int) -> str:
-        """As in ``--hosts``, unless another machine has come in under that index since."""
-        listed = self._hosts.names[index : index + 1]
-        if latest := self._latest(host_key(index)):
-            is_newer = self.joined_at is not None and latest.joined > self.joined_at
-            if is_newer or not listed:
-                return latest.name
-        return listed[0] if listed else ""
+        return next(iter(self._names_of(index)), "")
+
+    async def address_of(self, index: int) -> str:
+        """Anew each time, since a name may lead to a replacement by now."""
+        if not (names := self._names_of(index)):
+            raise ConnectionError("it is not among --hosts")
+        return await self._addresses.first_of(names)
 
     def label(self, index: int) -> str:
         return f"host {index} ({self.name_of(index)})"
@@ -118,17 +114,25 @@ class Contacts:
     def _latest(self, host: str) -> Writer | None:
         return max(self._ledger.on_host(host), key=lambda writer: writer.joined, default=None)
 
+    def _names_of(self, index: int) -> list[str]:
+        """As in ``--hosts``, unless another machine has come in under that index since.
+
+        If that was before this start, the ledger tells so by having the listed name too. But the
+        run may also be going back to its first machines, so that name comes second.
+        """
+        listed = self._hosts.names[index : index + 1]
+        if (latest := self._latest(host_key(index))) is None:
+            return listed
+        if not listed or (self.joined_at is not None and latest.joined > self.joined_at):
+            return [latest.name]
+        name, writers = listed[0].rpartition("@")[2], self._ledger.writers.values()
+        is_replaced = name != latest.name and any(
+            (one.index, one.name) == (index, name) for one in writers
+        )
+        return [latest.name, *listed] if is_replaced else listed
+
     async def _locate(self, host: str) -> tuple[str, int]:
-        """Anew for each connection, since a name may lead to a replacement by now."""
-        if not (name := self.name_of(int(host))):
-            raise ConnectionError("it is not among --hosts")
-        now, look_up = time.monotonic(), self._hosts.look_up
-        if now > self._asked_at.get(name, -math.inf) + _ALIAS_S:
-            self._asked_at[name], look_up = now, self._hosts.current_address_of
-        try:
-            return await asyncio.to_thread(look_up, name), self._hosts.port
-        except InputError as error:
-            raise ConnectionError(str(error)) from None
+        return await self.address_of(int(host)), self._hosts.port
 
 
 async def _echo(body: bytes) -> bytes:

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import tempfile
 from collections.abc import Container, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from ipaddress import ip_address
 from itertools import islice
@@ -136,9 +136,15 @@ class Hosts:
         return name
 
     def addresses(self) -> list[str]:
-        """Each host's IPv4 address, with the one that this machine binds in its own place."""
-        found = list(map(self.address_of, range(len(self.names))))
-        far = [address for address in found if not ip_address(address).is_loopback]
+        """Each host's IPv4 address, with the one that this machine binds in its own place.
+
+        That of another is empty if its name leads nowhere, as after its machine was destroyed.
+        """
+        found = [""] * len(self.names)
+        for index in range(len(self.names)):
+            with suppress(InputError) if index != self.here else nullcontext():
+                found[index] = self.address_of(index)
+        far = [address for address in found if address and not ip_address(address).is_loopback]
         if self.bind is not None:
             found[self.here] = _resolve("--bind", self.bind)
         elif far and ip_address(found[self.here]).is_loopback:
@@ -155,6 +161,11 @@ class Hosts:
                 "not one of its addresses. Check --host-index, or name one with --bind"
             )
         return found
+
+    def require_names(self) -> None:
+        """A run begins only with all of its hosts."""
+        for name in self.names:
+            self.look_up(name)
 
     def secret(self) -> bytes:
         """What the hosts prove to each other that they know."""

@@ -13,6 +13,7 @@ from gridsieve.engine.cluster.contacts import Contacts, words
 from gridsieve.engine.cluster.hosts import SECRET_ADVICE, Hosts
 from gridsieve.engine.cluster.terms import Out, Terms
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.ledger.detached import detached
 from gridsieve.ledger.entries import Start
 from gridsieve.ledger.member import Member
 from gridsieve.ledger.proof import read, read_all
@@ -100,6 +101,8 @@ class Joining:
                 "with it, give the --hosts and --store that it had. `gridsieve gather` judges it "
                 "as far as it went. Or name a new folder"
             )
+        if not (self.is_calling_roll or self.hosts.is_guest):
+            await detached(self.hosts.require_names)
         if self.hosts.is_guest:
             await self._call_host_0()
             await read(self.store, member.ledger)

@@ -193,12 +193,9 @@ class Seat:
     def address_of(self, writer: str) -> str:
         """Raises ``OSError`` if its name leads nowhere."""
         index = self.ledger.writers[writer].index
-        if index == self.index:
-            return self.address
-        try:
-            return self.hosts.current_address_of(self._on_loop(self.contacts.name_of, index))
-        except InputError as error:
-            raise ConnectionError(str(error)) from None
+        return (
+            self.address if index == self.index else self.loop.run(self.contacts.address_of(index))
+        )
 
     def join(self, checks: Callable[[], None] = lambda: None) -> None:
         """Begin the run, or go on with it as a new writer. One with a verdict is only read.

@@ -65,7 +65,7 @@ class _Remote:
         self.started = time.monotonic()
         python, *arguments = processes.python(_FAR_END, hosts.remote_python or sys.executable)
         environment = None
-        if hosts.ssh is None and is_local(address):
+        if hosts.ssh is None and address and is_local(address):
             command, environment = [os.path.expanduser(python), *arguments], processes.environment()
         else:
             ssh = [*shlex.split(hosts.ssh or "ssh"), *_SSH_OPTIONS, *_ALIVE_OPTIONS]
