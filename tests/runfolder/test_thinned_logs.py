@@ -58,13 +58,14 @@ def test_the_store_serves_its_segments_once_they_are_thinned(tmp_path, monkeypat
     for entry in log.index([tmp_path]).values():
         thinner.see(entry)
     list(thinner.obey(segments))
-    asyncio.run(store.pass_on_thinning())
+    asyncio.run(store.pass_on_thinning(names[-1]))
 
     def read(store):
         payloads = (asyncio.run(read_segment(store, name)).payload for name in names)
         return [log.decode(frame) for one in payloads for frame in Payload.decode(one).frames]
 
     served = read(store)
+    assert asyncio.run(read_segment(store, names[8])).shrunk_after == (shared and names[-1])
     assert served == read(shared or Mirror(tmp_path, None))
     assert [one.rounds for one in served if len(one.saved) == 1] == [*range(700, 2000, 100)]
     assert [one.key for one in served] == [one.key for one in segments]

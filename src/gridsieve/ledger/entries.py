@@ -40,10 +40,11 @@ class Head(Struct, frozen=True, array_like=True):
     digest: bytes = b""
 
 
-class Segment(Struct, frozen=True, tag=True):
+class Segment(Struct, frozen=True, tag=True, omit_defaults=True):
     progress: list[Progress]
     payload: bytes
     follows: Head = Head()  # all that its writer knew
+    shrunk_after: Name | None = None  # a later segment, up to which a copy needs all that counts
 
 
 class Tombstone(Struct, frozen=True, tag=True):

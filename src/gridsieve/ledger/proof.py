@@ -32,6 +32,14 @@ async def log_length(store: Store, writer: Writer, known: int = 0) -> int:
     return max(length, await store.listed(writer.id, length))
 
 
+def require_its_successors(ledger: Ledger, name: Name, segment: Segment | Tombstone) -> None:
+    """A copy that took long may have a segment that was thinned, without what made up for that."""
+    if isinstance(segment, Segment) and (later := segment.shrunk_after):
+        writer = ledger.writers.get(later.series)
+        if writer is None or (writer.end is not None and writer.end <= later.number):
+            raise Inconsistent(f"{name} was thinned after {later}, which this store has lost")
+
+
 async def last_of(
     store: Store, ledger: Ledger, writer: Writer, length: int
 ) -> Segment | Tombstone | None:
@@ -40,6 +48,9 @@ async def last_of(
         return None
     name = Name(writer.id, length - 1)
     last = decode_segment(name, await store.fetch(name))
+    later = last.shrunk_after if isinstance(last, Segment) else None
+    if later and later.series == writer.id and later.number >= length:
+        raise store.lack(later)
     if last.follows.entries > len(ledger):
         await read(store, ledger)
     if last.follows.entries > len(ledger):

@@ -220,6 +220,7 @@ class Mirror(Store):
                             errors.append(value)
                             continue
                         try:
+                            proof.require_its_successors(ledger, name, decode_segment(name, value))
                             await self._do(self._add, name, value)
                             advanced()
                         except Damaged as error:
@@ -232,13 +233,16 @@ class Mirror(Store):
         for error in (*failed, *errors):
             raise error
 
-    async def pass_on_thinning(self) -> None:
-        """Give the store the segments of each file that the judge has rewritten since."""
+    async def pass_on_thinning(self, newest: Name) -> None:
+        """Give the store the segments of each file that the judge has rewritten since.
+
+        ``newest`` is this host's last confirmed segment, up to which it has logged those orders.
+        """
         if self._inner is None:
             return
         for path, size in await asyncio.to_thread(_closed_files, self._folder):
             if self._passed_on.get(path) != size:
-                for name, value in await asyncio.to_thread(_thinned, path):
+                for name, value in await asyncio.to_thread(_thinned, path, newest):
                     await self._inner.shrink(name, value)
                 self._passed_on[path] = size
 
@@ -461,11 +465,12 @@ def _closed_files(folder: Path) -> list[tuple[Path, int]]:
     return [(path, path.stat().st_size) for path in log.files(folder) if log.is_closed(path)]
 
 
-def _thinned(path: Path) -> list[tuple[Name, bytes]]:
+def _thinned(path: Path, newest: Name) -> list[tuple[Name, bytes]]:
     writer, found = f"{int(path.name.partition('-')[0]):016x}", []
     for number, filed in _filed(path):
         if any(log.thinned(one.frame()) for one in filed.frames):
-            found.append((name := Name(writer, number), encode(name, filed.content())))
+            content = replace(filed.content(), shrunk_after=newest)
+            found.append((name := Name(writer, number), encode(name, content)))
     return found
 
 

@@ -12,6 +12,7 @@ from threading import Event
 import pytest
 from live_rigs import NAMES, scenario, wait_for
 from machine_share import free_port
+from msgspec.structs import replace
 from s3_server import KEY, SECRET_KEY
 
 from gridsieve import scenario as scenarios
@@ -19,9 +20,11 @@ from gridsieve.engine.cluster import parts, terms
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.ledger.entries import encode
+from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.hosts import HostsStore
-from gridsieve.ledger.log import Report
-from gridsieve.ledger.store import Damaged
+from gridsieve.ledger.log import Report, read_segment
+from gridsieve.ledger.store import Damaged, Name
 from gridsieve.records.mirror import read_ledger
 from gridsieve.system import cgroups, folders
 
@@ -335,6 +338,22 @@ def test_a_log_that_is_ahead_of_its_ledger_goes_on_only_with_the_lost_entry(shar
     assert not lost.exists()
     (second,) = shared.join(shared.seat(0, 1, resumes=True, folder=first.folder))
     assert lost.exists() and [*second.ledger.orders] == ["an order"]
+
+
+@pytest.mark.parametrize("is_last", [True, False])
+def test_a_segment_that_was_thinned_after_its_stores_copy_ends_does_not_count(
+    shared, tmp_path, is_last
+):
+    first, store = logged_rounds(shared, 3), FolderStore(tmp_path / "store")
+    length = asyncio.run(store.length(first.writer))
+    name = Name(first.writer, length - 1 if is_last else 1)
+    thinned = replace(asyncio.run(read_segment(store, name)), shrunk_after=Name(first.writer, 999))
+    asyncio.run(store.shrink(name, encode(name, thinned)))
+    second = shared.seat(0, 1, resumes=True, wait_s=2.0)
+    with pytest.raises((SimulatorError, Damaged), match=r"/999"):
+        second.join()
+        wait_for(second.duties)
+        second.logs.counted_segment(first.writer, name.number)
 
 
 def test_a_folder_whose_ledger_is_older_than_its_log_is_refused(disks):

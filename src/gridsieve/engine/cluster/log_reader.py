@@ -13,6 +13,7 @@ from typing import TypeVar
 from gridsieve.engine.cluster.loop import Job, Loop
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import is_ended, read_segment
+from gridsieve.ledger.proof import require_its_successors
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Damaged, Name, NoMajority
 from gridsieve.records.mirror import Mirror
@@ -121,4 +122,5 @@ class LogReader:
                 raise Damaged(f"the run has lost a part of a log: {error}") from None
             raise
         self._missed.pop(name, None)
+        require_its_successors(self.ledger, name, segment)
         return segment

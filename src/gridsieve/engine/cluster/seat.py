@@ -33,6 +33,7 @@ from gridsieve.ledger.log import Report
 from gridsieve.ledger.member import Duty, Member, Settings
 from gridsieve.ledger.proof import read
 from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Name
 from gridsieve.ledger.transport import TIMEOUT_S, Call
 from gridsieve.records.log import run_id
 from gridsieve.records.mark import Mark
@@ -444,7 +445,8 @@ class Seat:
         while True:
             await asyncio.sleep(_THINNING_S)
             with suppress(OSError):
-                await self.store.pass_on_thinning()
+                if self.confirmed:
+                    await self.store.pass_on_thinning(Name(self.writer, self.confirmed - 1))
 
     async def _give_up_when_stuck(self) -> None:
         """While any host runs rounds, all outlast any outage. After that they could wait for ever.
