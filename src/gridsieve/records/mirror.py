@@ -1,32 +1,24 @@
 """A folder's copy of the run's store. On one machine, it is the store itself.
 
-``records/ledger`` has the entries, each after its length in 4 bytes. The frames of a confirmed
-segment are in the log files, and a receipt with the rest of that segment follows them. So the
-judge and ``gather`` read only what counts, and a long run needs few files.
+``records/ledger`` has the entries, each after its length in 4 bytes. The confirmed segments are in
+the log files, as ``receipts`` says.
 """
 
 import asyncio
 import os
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import lru_cache
 from heapq import merge
 from itertools import count, groupby, islice
-from operator import itemgetter
 from pathlib import Path
 from threading import Lock
-from typing import NamedTuple, ParamSpec, TypeVar
-
-from msgspec import Struct, msgpack
-from msgspec.structs import replace
+from typing import ParamSpec, TypeVar
 
 from gridsieve.errors import InputError, MachineError
 from gridsieve.ledger import proof
 from gridsieve.ledger.entries import (
     MAGIC,
-    Segment,
     Tombstone,
     decode_entry,
     decode_segment,
@@ -44,40 +36,16 @@ from gridsieve.ledger.store import (
     Store,
     Voter,
 )
-from gridsieve.records import log
-from gridsieve.records.payload import Payload
+from gridsieve.records import receipts
 from gridsieve.records.raw import FOLDER
 from gridsieve.system import folders
 
 _LENGTH_BYTES = 4
 _LEAD_BYTES = _LENGTH_BYTES + len(MAGIC)
 _AT_ONCE = 4  # segments that are fetched. More would hold up the fleet's own writes to the store.
-_RECENT = 256  # segments that are found without a search of their file
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-class _Receipt(Struct, array_like=True):
-    frames: int
-    rest: Segment | Tombstone
-
-
-class _Filed(NamedTuple):
-    frames: list[log.LogEntry]
-    receipt: log.LogEntry
-
-    def rest(self) -> Segment | Tombstone:
-        return msgpack.decode(self.receipt.packed_outline(), type=_Receipt).rest
-
-    def content(self) -> Segment | Tombstone:
-        if isinstance(rest := self.rest(), Tombstone):
-            return rest
-        frames, outcomes = (
-            [one.frame() for one in self.frames],
-            Payload.decode(rest.payload).outcomes,
-        )
-        return replace(rest, payload=Payload(frames, outcomes).encode())
 
 
 class Mirror(Store):
@@ -88,7 +56,7 @@ class Mirror(Store):
         self._lock = Lock()
         self._copying: asyncio.Task[None] | None = None  # the newest entry
         self._entries: list[bytes] | None = None
-        self._logs: dict[str, _WritersLog] = {}
+        self._logs: dict[str, receipts.WritersLog] = {}
         self._passed_on: dict[Path, int] = {}  # each file's size by then
         self._turns = asyncio.Semaphore(_AT_ONCE)
         self._fetching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # so that none comes twice
@@ -139,7 +107,11 @@ class Mirror(Store):
         return await self._inner.listed(series, known) if self._inner else 0
 
     async def logs(self) -> set[str]:
-        return await self._inner.logs() if self._inner else {*await self._do(_ends, self._folder)}
+        return (
+            await self._inner.logs()
+            if self._inner
+            else {*await self._do(receipts.ends, self._folder)}
+        )
 
     def where(self, name: Name) -> str:
         if self._inner is not None:
@@ -161,7 +133,7 @@ class Mirror(Store):
                 ledger.learn(number, await inner.create(Name(LEDGER, number), value))
             if ledger.values[number] != value:
                 raise _another_ledger(self._folder, number)
-        for id, (last, _) in (await self._do(_ends, self._folder)).items():
+        for id, (last, _) in (await self._do(receipts.ends, self._folder)).items():
             with suppress(NoMajority):  # a log that cannot be mended costs only its islands
                 if id in ledger.writers and not await inner.has(Name(id, last)):
                     await self._mend_log(inner, ledger.writers[id], last)
@@ -211,7 +183,7 @@ class Mirror(Store):
                     spans.add(range(await proof.log_length(inner, ledger.writers[id])))
                 held: set[int] = set()
                 for folder in {self._folder, *beside} if any(spans) else ():
-                    held |= await asyncio.to_thread(_numbers, folder, id)
+                    held |= await asyncio.to_thread(receipts.numbers, folder, id)
                 names = (Name(id, at) for at, _ in groupby(merge(*spans)) if at not in held)
                 while batch := list(islice(names, _AT_ONCE)):
                     values = await asyncio.gather(*map(fetch, batch), return_exceptions=True)
@@ -240,9 +212,9 @@ class Mirror(Store):
         """
         if self._inner is None:
             return
-        for path, size in await asyncio.to_thread(_closed_files, self._folder):
+        for path, size in await asyncio.to_thread(receipts.closed_files, self._folder):
             if self._passed_on.get(path) != size:
-                for name, value in await asyncio.to_thread(_thinned, path, newest):
+                for name, value in await asyncio.to_thread(receipts.thinned, path, newest):
                     await self._inner.shrink(name, value)
                 self._passed_on[path] = size
 
@@ -328,58 +300,10 @@ class Mirror(Store):
             self._entries = values
         return self._entries
 
-    def _log(self, writer: str) -> "_WritersLog":
+    def _log(self, writer: str) -> receipts.WritersLog:
         if writer not in self._logs:
-            self._logs[writer] = _WritersLog(self._folder, writer, sync=self._inner is None)
+            self._logs[writer] = receipts.WritersLog(self._folder, writer, sync=self._inner is None)
         return self._logs[writer]
-
-
-class _WritersLog:
-    """A search counts on the numbers' order, which only segments that were fetched can lack."""
-
-    def __init__(self, folder: Path, writer: str, *, sync: bool) -> None:
-        self._folder, self._series, self._sync = folder, int(writer, 16), sync
-        self._file: log.Log | None = None
-        self._length: int | None = None
-        self._recent: dict[int, _Filed] = {}
-        self._firsts: dict[Path, int] = {}  # each file's first receipt
-
-    def append(self, number: int, content: Segment | Tombstone) -> None:
-        frames = []
-        if isinstance(content, Segment):
-            payload = Payload.decode(content.payload)
-            frames = payload.frames
-            content = replace(content, payload=Payload(outcomes=payload.outcomes).encode())
-        self._file = self._file or log.Log(self._folder, self._series, sync=self._sync)
-        receipt = log.receipt(number, msgpack.encode(_Receipt(len(frames), content)))
-        *entries, last = self._file.append(*frames, receipt)
-        self._recent[number], self._length = _Filed(entries, last), number + 1
-        self._recent.pop(number - _RECENT, None)
-
-    def length(self) -> int:
-        if self._length is None:
-            self._length = 0
-            if last := self.last():
-                folders.sync_path(last[1].receipt.path)  # its writer may have died before that
-                self._length = last[0] + 1
-        return self._length
-
-    def last(self) -> tuple[int, _Filed] | None:
-        files = self._files()
-        return max(_search(files[-1][1]).items(), key=itemgetter(0)) if files else None
-
-    def find(self, number: int) -> _Filed | None:
-        if number in self._recent:
-            return self._recent[number]
-        files = self._files()
-        at = bisect_right(files, number, key=lambda file: file[0])
-        return _search(files[at - 1][1]).get(number) if at else None
-
-    def _files(self) -> list[tuple[int, Path]]:
-        for path in set(log.files(self._folder, self._series)) - self._firsts.keys():
-            if first := next(_filed(path), None):
-                self._firsts[path] = first[0]
-        return sorted((first, path) for path, first in self._firsts.items())
 
 
 def read_ledger(folder: Path) -> Ledger:
@@ -393,7 +317,7 @@ def longest_ledger(ledgers: Mapping[Path, Ledger]) -> Ledger:
     """Raises ``InputError`` unless all these folders' ledgers and logs are of its history."""
     fullest, ledger = max(ledgers.items(), key=lambda one: len(one[1]))
     for place, own in ledgers.items():
-        heads = [own.head, *(last.rest().follows for _, last in _ends(place).values())]
+        heads = [own.head, *(last.rest().follows for _, last in receipts.ends(place).values())]
         if any(one.entries <= len(ledger) and not ledger.has_passed(one) for one in heads):
             raise InputError(
                 f"{place / FOLDER}: this is of another history than {_ledger_file(fullest)}. "
@@ -422,14 +346,6 @@ def _another_ledger(folder: Path, number: int) -> InputError:
     return InputError(f"{_ledger_file(folder)}: this is the ledger of {whose}")
 
 
-def _ends(folder: Path) -> dict[str, tuple[int, _Filed]]:
-    """Each writer's last segment here. Series 0 has frames that were gathered from any."""
-    series = {path.name.partition("-")[0] for path in log.files(folder)}
-    writers = (f"{int(one):016x}" for one in sorted(series) if one.isdecimal() and int(one))
-    ends = {id: _WritersLog(folder, id, sync=False).last() for id in writers}
-    return {id: end for id, end in ends.items() if end}
-
-
 def _values(folder: Path, first: int = 0) -> Iterator[bytes]:
     """A length of 0 is what a power loss may leave."""
     if (path := _ledger_file(folder)).is_file():
@@ -455,46 +371,3 @@ def _intact(values: list[bytes]) -> list[bytes]:
         except Damaged:
             return values[:number]
     return values
-
-
-def _numbers(folder: Path, writer: str) -> set[int]:
-    return {number for path in log.files(folder, int(writer, 16)) for number, _ in _filed(path)}
-
-
-def _closed_files(folder: Path) -> list[tuple[Path, int]]:
-    return [(path, path.stat().st_size) for path in log.files(folder) if log.is_closed(path)]
-
-
-def _thinned(path: Path, newest: Name) -> list[tuple[Name, bytes]]:
-    writer, found = f"{int(path.name.partition('-')[0]):016x}", []
-    for number, filed in _filed(path):
-        if any(log.thinned(one.frame()) for one in filed.frames):
-            content = replace(filed.content(), shrunk_after=newest)
-            found.append((name := Name(writer, number), encode(name, content)))
-    return found
-
-
-def _search(path: Path) -> dict[int, _Filed]:
-    status = path.stat()
-    return _searched(path, (status.st_ino, status.st_size))
-
-
-@lru_cache(maxsize=4)
-def _searched(path: Path, version: object) -> dict[int, _Filed]:
-    return dict(_filed(path))
-
-
-def _filed(path: Path) -> Iterator[tuple[int, _Filed]]:
-    """The segments that are whole in this file, by number."""
-    frames: list[log.LogEntry] = []
-    end = 0
-    for entry in log.entries(path, receipts=True):
-        if entry.offset != end:  # after damage
-            frames = []
-        end = entry.offset + entry.size
-        if not entry.head.is_receipt:
-            frames.append(entry)
-            continue
-        if msgpack.decode(entry.packed_outline(), type=_Receipt).frames == len(frames):
-            yield entry.head.key.number, _Filed(frames, entry)
-        frames = []
