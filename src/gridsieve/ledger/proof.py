@@ -26,6 +26,15 @@ async def read_all(store: Store, ledger: Ledger) -> None:
         raise store.lack(Name(LEDGER, len(ledger)))
 
 
+async def require_whole(store: Store, ledger: Ledger) -> None:
+    """For a reader of a run without a verdict, which is to say that it did not go on."""
+    if ledger.verdict is not None:
+        return
+    await read_all(store, ledger)
+    for writer in [one for one in ledger.writers.values() if one.end is None]:
+        await last_of(store, ledger, writer, await log_length(store, writer))
+
+
 async def log_length(store: Store, writer: Writer, known: int = 0) -> int:
     """With all that lies beyond a hole, and all that the ledger names."""
     length = await store.length(writer.id, max(known, writer.named))

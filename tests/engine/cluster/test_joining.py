@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from s3_server import KEY, SECRET_KEY
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.cluster import parts, terms
+from gridsieve.engine.cluster import collecting, parts, terms
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.errors import InputError, SimulatorError, Superseded
@@ -26,6 +26,7 @@ from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Report, read_segment
 from gridsieve.ledger.store import Damaged, Name
 from gridsieve.records.mirror import read_ledger
+from gridsieve.runfolder.names import READ
 from gridsieve.system import cgroups, folders
 
 PATIENT_S, BRIEF_S = 60.0, 0.5
@@ -354,6 +355,17 @@ def test_a_segment_that_was_thinned_after_its_stores_copy_ends_does_not_count(
         second.join()
         wait_for(second.duties)
         second.logs.counted_segment(first.writer, name.number)
+
+
+@pytest.mark.parametrize("lost", [None, 2, -1])
+def test_gather_does_not_take_a_lost_entry_for_the_end_of_the_run(shared, tmp_path, lost):
+    first, notes = logged_rounds(shared, 2), []
+    if lost is not None:
+        (path := tmp_path / "store/ledger/0" / str(lost % len(first.ledger))).unlink()
+    with collecting.in_store(shared.store, "", None) as found:
+        found.copy_to(tmp_path / "new", None, [], notes.append)
+    assert notes == ([] if lost is None else [f"not all logs could be fetched: {path} is missing"])
+    assert (tmp_path / "new/records" / READ).exists() == (lost is None)
 
 
 def test_a_folder_whose_ledger_is_older_than_its_log_is_refused(disks):

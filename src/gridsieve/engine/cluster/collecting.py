@@ -35,7 +35,7 @@ from gridsieve.errors import InputError
 from gridsieve.gathering import quorum
 from gridsieve.ledger.entries import Segment
 from gridsieve.ledger.log import read_segment
-from gridsieve.ledger.proof import read
+from gridsieve.ledger.proof import read, require_whole
 from gridsieve.ledger.salvage import Held, Salvage
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import SHARED, Damaged, Name, Store
@@ -78,7 +78,10 @@ class Found(NamedTuple):
     ) -> None:
         """Whatever the folders ``beside`` it lack too. The caller holds the folder."""
         try:
-            self.loop.run(Mirror(folder, self.store).fetch_spans(self.ledger, islands, beside))
+            try:
+                self.loop.run(require_whole(self.store, self.ledger))
+            finally:  # whatever there is
+                self.loop.run(Mirror(folder, self.store).fetch_spans(self.ledger, islands, beside))
         except (OSError, Damaged) as error:
             note(f"not all logs could be fetched: {error}")
         else:

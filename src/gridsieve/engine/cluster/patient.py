@@ -28,16 +28,25 @@ class PatientStore(Store):
         raise PermissionError(f"{self._place} is only read")
 
     async def get(self, name: Name) -> bytes | None:
-        return await self._insist(self._inner.get, name)
+        return await self._insist(lambda: self._inner.get(name))
 
     async def has(self, name: Name) -> bool:
-        return await self._insist(self._inner.has, name)
+        return await self._insist(lambda: self._inner.has(name))
 
-    async def _insist(self, ask: Callable[[Name], Awaitable[Answer]], name: Name) -> Answer:
+    async def listed(self, series: str, known: int) -> int:
+        return await self._insist(lambda: self._inner.listed(series, known))
+
+    async def logs(self) -> set[str]:
+        return await self._insist(self._inner.logs)
+
+    def where(self, name: Name) -> str:
+        return self._inner.where(name)
+
+    async def _insist(self, ask: Callable[[], Awaitable[Answer]]) -> Answer:
         deadline, pause_s = time.monotonic() + self._wait_s, _FIRST_PAUSE_S
         while True:
             try:
-                answer = await ask(name)
+                answer = await ask()
                 self._has_answered = True
                 return answer
             except OSError as error:
