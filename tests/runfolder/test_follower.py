@@ -20,7 +20,9 @@ from gridsieve.gathering.gather import gather
 from gridsieve.gathering.judged import SETTLING_ROUNDS
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.judge.island import LOOK_AHEAD
+from gridsieve.ledger import entries
 from gridsieve.ledger.state import Ledger
+from gridsieve.ledger.store import Voter
 from gridsieve.records import log
 from gridsieve.records.observations import OrderPosted, SlowSync
 from gridsieve.records.segment import SegmentKey, from_spans, lacking, to_spans
@@ -70,6 +72,42 @@ def test_each_broken_promise_is_told_once_and_soon(tmp_path):
     assert all(round <= one.round + MOST_BEHIND for one, round in told.items())
 
 
+def test_a_live_runs_break_is_told_until_the_ledger_has_it(tmp_path):
+    """The cell that was to log it may have ended."""
+    plan = attacked("average", 1700)
+    host, told = Host(tmp_path / "host", plan), []
+    for one in as_live(frames_of(plan, tmp_path / "run"), plan):
+        host.take(*encoded([one]))
+        told = [found for found in host.findings if found.promise == "range"]
+        if len(told) == 2 and not (island := host.book.ledger.islands[0]).breaks:
+            host.book.ledger.apply(entries.Break(island.owner, 0, "range", told[0].round, b""))
+    assert len(told) == 2 and told[0].round == told[1].round
+
+
+def test_long_rounds_are_judged_in_steps_of_as_many_seconds(tmp_path):
+    plan = pair(rounds=600, round_ms=100)
+    segments, host = life(plan, 0, range(600), step=10), Host(tmp_path, plan)
+    segments[0].start.round_ms = plan.round_ms
+    for frame in encoded(segments):
+        host.take(frame)
+    assert host.judge.judged[0] >= 600 - (MOST_BEHIND - STRIDE_ROUNDS) - 40
+
+
+def test_an_island_is_not_judged_before_its_log_is_here(tmp_path):
+    """Only that tells whether its time waited, and at which pace."""
+    plan = pair(rounds=1000)
+    host = Host(tmp_path, plan, index=1)
+    host.book.see(*life(plan, 0, range(900), end=None))
+    ledger, heir = host.book.ledger, "f" * 16
+    ledger.apply(entries.Join(heir, Voter(heir, "", ""), 1, index=1, name="h1"))
+    old = ledger.islands[0].owner
+    ledger.apply(entries.Fence(heir, old, 1, host.book._reached(old, 900)))
+    ledger.apply(entries.Takeover(heir, [entries.Placement(0, heir)]))
+    host.book.save(tmp_path)
+    host.judge._logs.reached[9, 0] = 500  # by another cell of this host
+    assert not any(host.judge.follow(1)) and host.judge.judged == {}
+
+
 def test_an_injected_delay_makes_spikes_long_from_its_first_round(tmp_path):
     isle = {"name": "isle", "controllers": 4, "degree": [3, 3]}
     weather = {"spike_rate": 0.002, "spike_ms": 80, "spike_rounds": 200}
@@ -107,7 +145,7 @@ def test_late_data_judges_only_its_islands_again(tmp_path, delay):
     delay(segments)
     host.take_all(encoded(segments))
     assert_as_gathered(host, plan)
-    assert host.judge.again == (2 if delay is late_segment else 1)
+    assert host.judge.again == (delay is not late_segment)  # which is awaited
 
 
 def test_a_later_start_takes_back_rounds_that_were_judged(tmp_path):

@@ -31,6 +31,7 @@ from gridsieve.system.caching import cached_property
 from gridsieve.system.rounds import NEVER
 
 STRIDE_ROUNDS = 400  # fewer cost more: see journal/from-a-log-to-the-verdict.md
+_STRIDE_MS = 4000  # but no longer than this, where rounds are long
 _ROWS_PER_WORKER = 50_000  # below this, a worker costs more than it saves
 
 
@@ -60,12 +61,13 @@ class Follower:
     def follow(self, host: int = 0) -> Iterator[Broken | Judged | Thinned | Note | None]:
         """Judge the islands that this host owns. It yields often, and may be left at any yield.
 
-        Each promise that breaks is told once for each island.
+        A break is told at each step until the ledger has it, since a cell that ends logs no more.
+        In a virtual run, it is told once.
         """
         self._update()
         reached = self._logs.reached
         gained = max((reached[id] - self._reached.get(id, 0) for id in reached), default=0)
-        if gained < STRIDE_ROUNDS:
+        if gained < min(STRIDE_ROUNDS, _STRIDE_MS / self._logs.wall_ms):
             return
         self._reached = dict(reached)
         course = self._read(outlines := self._logs.outlines)
@@ -172,7 +174,7 @@ class Follower:
             number
             for number, track in enumerate(course.tracks)
             if (number in owned or not course.live) and number not in self._closed
-            if track.lives and not any(life.holes for life in track.lives if life.successor)
+            if track.lives and not any(life.holes for life in track.lives)
         ]
 
     def _close(
@@ -222,9 +224,14 @@ class Follower:
         wanted = lacking(course.tracks[group[0].number].segments, group[0].fed)
         return feed(group, self._logs.locate(wanted), settled)
 
+    def _is_told(self, number: int, promise: str) -> bool:
+        if self.ledger.entries:
+            return promise in self.ledger.islands[number].breaks
+        return (number, promise) in self._told
+
     def _findings(self, one: JudgePass) -> Iterator[Broken]:
         for promise, first in one.judge.broken().items():
-            if (one.number, promise) not in self._told:
+            if not self._is_told(one.number, promise):
                 self._told.add((one.number, promise))
                 words = f"{first.words} (so far)"  # an incident may go on, and grow worse
                 yield Broken(first.round, first.node, first.island, promise, words)

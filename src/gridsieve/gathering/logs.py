@@ -31,6 +31,7 @@ class Logs:
     def __init__(self, folder: Path, only: int | None = None) -> None:
         self.unseen: list[log.LogEntry] = []  # before the last update
         self.reached: dict[StreamId, int] = {}  # rounds
+        self.wall_ms = 1.0  # that a round of a live run takes, at least
         self._outlines = [Outlines()]  # to be united
         self.is_old = False  # whether any segment is from before the ledger
         self._folded = Folded()
@@ -110,6 +111,8 @@ class Logs:
         self.reached[id] = max(outline.rounds, self.reached.get(id, 0))
         if start := outline.start:
             start.files = {}  # they can be megabytes long
+            if start.engine == "live":
+                self.wall_ms = max(self.wall_ms, start.round_ms * start.slowdown)
         for number, taken, _ in outline.checkpoints:
             (own := self._saved[number]).append((taken, outline.key))
             if len(own) > _MOST_CHECKPOINTS:

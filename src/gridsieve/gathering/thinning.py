@@ -65,8 +65,8 @@ class Thinner:
         budget = sizes.budget_bytes(self._scenario, controllers) - controllers * sizes.STORE_BYTES
         if (held := self._held(streams)) < _HIGH_SHARE * budget:
             return []
-        if any(one.island in passes for one in self._awaited):
-            return []
+        if awaited := [one for one in self._awaited if one.island in passes]:
+            return sorted(awaited, key=lambda one: (one.island, one.round))  # a cell may have ended
         excess_bytes = held - _LOW_SHARE * budget
         pieces = sorted(
             (start, number, min(start + _MOST_ROUNDS, until))

@@ -41,7 +41,7 @@ def test_a_cell_stops_with_the_others_or_as_soon_as_it_can(fleet, round, end):
     first, second = fleet()
     first.run(0, 5000)
     other = second.run(1, round)
-    assert first.desk.order_stop() == 5051
+    assert first.desk.order_stop() == max(5051, end)
     assert (other.clock.end, other.dispatcher.end) == (end, "asked")
 
 
@@ -238,6 +238,13 @@ def test_so_does_one_that_is_given_while_no_host_runs_an_island(fleet, is_fenced
         first.fence(second)
     end = first.desk.order_stop()
     assert first.run(1, 729, 730).clock.end == end == 780
+
+
+def test_a_stop_names_the_last_round_of_the_run_on_a_host_that_is_behind_too(fleet):
+    first, second = fleet()
+    ahead = first.run(0, 900)
+    second.run(1, 200)
+    assert second.desk.order_stop() == ahead.clock.end > 900
 
 
 def test_an_open_ended_run_names_no_last_round(fleet):

@@ -9,7 +9,7 @@ from test_live_dispatcher import enter, fleet  # noqa: F401
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import news
-from gridsieve.ledger.entries import Fence, Release
+from gridsieve.ledger.entries import End, Fence, Release
 from gridsieve.records.observations import Behind, Contact, Isolated, Mishap, OrderPosted
 from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event
@@ -58,6 +58,27 @@ def test_a_segment_that_its_writer_may_take_for_unconfirmed_waits_for_the_ledger
     reached = second.fleet.logs[second.writer][end - 1].progress
     first.ledger.apply(Fence(second.writer, second.writer, end, reached))
     assert [one.round for one in first.told(Isolated)] == told
+
+
+def test_the_last_segment_of_a_host_that_died_after_its_end_is_told(hosts):
+    """Nobody fences it once the run is over."""
+    first, second, _ = hosts
+    second.log(1, 50)
+    second.log(1, 100, isolation(90))
+    first.ledger.apply(End(second.writer, 2, list(second.reached.values())))
+    second.answers = False
+    assert first.told(Isolated) == [isolation(90)]
+
+
+def test_a_log_that_gives_no_more_does_not_hold_up_the_verdict(hosts, monkeypatch):
+    first, second, _ = hosts
+    assert first.told(Isolated) == []
+    second.log(1, 100)
+    first.ledger.apply(End(second.writer, 1, list(second.reached.values())))
+    nothing = iter([[]] * 100)  # and then it fails, so that this test ends
+    monkeypatch.setattr(first.desk._logs, "glances", lambda *_: next(nothing))
+    first.news.tell_the_rest()
+    assert first.news._follower.is_behind(first.ledger)
 
 
 @pytest.mark.parametrize(("first_round", "told"), [(100, [90]), (110, [90, 105])])

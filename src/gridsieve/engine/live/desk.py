@@ -136,15 +136,16 @@ class Desk:
         return self._injector.inject(table)
 
     def order_stop(self) -> int:
-        """Returns the first round that the furthest cell will not run: of this host's, if any."""
+        """Returns the first round that the furthest cell will not run."""
         stop = Stop(self._furthest(asking=True) + self._lead, "asked")
         try:
             self._enter_stop(secrets.token_hex(8), stop)
         except OSError as error:
             raise InputError(f"the stop is not confirmed, but may still happen: {error}") from None
-        standings, own = self._injector.hurry(), self._standing(Question())
-        ends = (one.end for one in (own or standings).values() if one.end is not None)
-        return max(ends, default=min(stop.round, self._scenario.rounds))
+        ends = [one.end for one in self._injector.hurry().values() if one.end is not None]
+        over = (one for one in self._seat.ledger.islands if one.is_over)
+        ended = (span.rounds.stop for island in over for span in island.spans)
+        return max([*(ends or [min(stop.round, self._scenario.rounds)]), *ended])
 
     def briefing(self) -> Briefing:
         code = archive.pack(self._copy, public=False) if self._copy else None

@@ -132,7 +132,7 @@ class Logs:
         """
         length = self._length(writer, look.first)
         if writer.end is None and not self.is_own(writer):
-            length -= 1
+            length = max(length - 1, _named(self._seat.ledger, writer))
         first = max(look.first, length - _RECALLED) if look.is_recall else look.first
         found = []
         for number in range(first, min(length, first + _AT_ONCE)):
@@ -147,6 +147,12 @@ class Logs:
         if self.is_own(writer):
             return self._seat.confirmed
         return self._seat.logs.length(writer.id, known)
+
+
+def _named(ledger: Ledger, writer: Writer) -> int:
+    """How many of its segments the ledger vouches for."""
+    spans = (span for island in ledger.islands for span in island.spans)
+    return max((span.end for span in spans if span.writer == writer.id), default=0)
 
 
 def _room(rows: Rows, span: Span) -> int:

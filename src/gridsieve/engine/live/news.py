@@ -82,12 +82,14 @@ class News:
         self._tell_pace(ledger)
 
     def tell_the_rest(self) -> None:
-        """All that the ledger names, as far as it can be read."""
-        while True:
-            ledger = self._seat.ledger
-            if not self._follower.is_behind(ledger):
-                return self.tell()
-            self._tell_logged(self._follower.poll(ledger, wait_s=None), ledger)
+        """All that the ledger names. The verdict waits for no log that has ceased to give more."""
+        follower = self._follower
+        while follower.is_behind(ledger := self._seat.ledger):
+            # The first poll may only end a reading that began before the ledger's last entry.
+            if not (glances := follower.poll(ledger, None) or follower.poll(ledger, None)):
+                break
+            self._tell_logged(glances, ledger)
+        self.tell()
 
     def _wants(self, writer: Writer) -> bool:
         """A run on one machine has told of its earlier starts itself."""
