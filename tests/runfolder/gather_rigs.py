@@ -20,7 +20,7 @@ CHANGES = {"os.rename", "os.remove", "os.mkdir", "os.rmdir"}
 
 def host(number, rounds=range(100), **options):
     """Each segment has an isolation, and the first a key."""
-    segments = life(SCENARIO, number, rounds, hosts=2, helped=True, **options)
+    segments = life(SCENARIO, number, rounds, hosts=2, **options)
     segments[0].start.keys = PublicKeys({f"isle/{'ab'[number]}": "11" * 32})
     for segment in segments:
         lines, round = [], segment.rounds - 1

@@ -88,11 +88,8 @@ def plant_rows(island, rounds, mark=0.0):
     return Rows(island, PLANT, rounds[0], data)
 
 
-def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0, helped=False):
-    """The segments of a seat that ran these rounds, with a verdict and a claim in each.
-
-    An owner that is ``helped`` has logged a segment of its helper with each of its own.
-    """
+def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0):
+    """The segments of a seat that ran these rounds, with a verdict and a claim in each."""
     begun = start(scenario, hosts, rounds.start, int(rounds.start > 0))
     nodes, key = [0, 1] if hosts == 1 else [host], SegmentKey.first(begun.epochs, host)
     segments = []
@@ -105,8 +102,6 @@ def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0, 
         rows += [plant_rows(island, span, mark) for island in (0, 1) if host == 0]
         segments.append(Segment(key, span.stop, rows, [(1, b"".join(lines))]))
         key = key.next()
-    for one in segments if hosts > 1 and host == 0 and helped else ():
-        one.helped = {hosts - 1: one.key.number + 1}
     segments[0].start, segments[-1].end = begun, end
     return segments
 

@@ -213,7 +213,7 @@ def test_a_host_is_cut_at_its_successor_and_more_segments_change_no_other_row(tm
 
 def test_logs_are_removed_only_when_all_are_whole_and_never_from_a_part(tmp_path):
     scenario, own = pair(), tmp_path / "own"
-    first, second = (life(scenario, host, range(100), hosts=2, helped=True) for host in (0, 1))
+    first, second = (life(scenario, host, range(100), hosts=2) for host in (0, 1))
     assert not gathered(own, first).complete
     assert not gather(own, [save(tmp_path / "torn", second[:1] + second[2:])]).complete
     assert len(log.index([own])) == 7

@@ -18,7 +18,7 @@ from gridsieve.gathering.summary import IslandRun
 from gridsieve.ledger.state import Island, Ledger
 from gridsieve.records import paces
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.history import History, Life, Track, bridged, last_moments, with_its_end
+from gridsieve.records.history import History, Life, Track, with_its_end
 from gridsieve.records.info import Cell, Epoch, Gone, Pace
 from gridsieve.records.observations import (
     Behind,
@@ -32,7 +32,7 @@ from gridsieve.records.observations import (
 from gridsieve.records.segment import Ending, Host, KeySpan, Segment, SegmentKey, Start, StreamId
 from gridsieve.scenario.model import Scenario
 from gridsieve.system.rounds import NEVER
-from gridsieve.system.spans import Span, Spans
+from gridsieve.system.spans import Span
 
 _UNKNOWN = -1  # the stream of an epoch of which no start is here
 
@@ -46,7 +46,6 @@ class _Stream:
     end: Ending | None = None
     cpu_seconds: float = 0.0
     start: Start | None = None
-    helped: dict[int, int] = field(default_factory=dict)
     holes: list[Span] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     paces: list[Pace] = field(default_factory=list)
@@ -65,7 +64,6 @@ class _Stream:
         self.rounds, self.start = max(self.rounds, segment.rounds), segment.start or self.start
         self.observations += segment.observations
         self.paces += segment.paces
-        self.helped |= segment.helped
 
 
 class _Stint(NamedTuple):
@@ -207,15 +205,12 @@ class _Reader:
             lives = self._crew(stint, start, counted)
             owner = lives[0]
             track.rounds = owner.rounds if owner.end or stint.until is None else stint.until
-            cut_off = [one for one in lives[1:] if self._lacks_its_end(one)]
             if owner.rounds < (stint.until or 0) or (island.ended and not (later or owner.end)):
-                cut_off.append(owner)
-            for life in cut_off:
-                life.holes.append((min(life.rounds, track.rounds), track.rounds))
-                life.rounds = track.rounds
+                owner.holes.append((min(owner.rounds, track.rounds), track.rounds))
+                owner.rounds = track.rounds
             for life in lives:
                 life.rounds = min(life.rounds, track.rounds) if later is None else life.rounds
-                self._find_gone(life, lives, start)
+                life.gone = _gone(life, min(track.rounds, counted.stop))
                 track.streams[life.id] = counted
             _add_epoch(cell, start, lives, track.rounds, self._scenario.round_ms)
             everyone += lives
@@ -231,12 +226,6 @@ class _Reader:
         if run.end:
             track.final = {stints[-1].cell}
         return track, run
-
-    def _lacks_its_end(self, helper: Life) -> bool:
-        """Whether its owner has logged more of it than is here."""
-        spans = self._streams[helper.id].segments if helper.id in self._streams else []
-        held = max((first + count for _, _, first, count in spans), default=0)
-        return held < self._streams[helper.cell].helped.get(helper.seat, 0)
 
     def _presumed(self, stint: _Stint, number: int) -> Start:
         island = self._scenario.islands[number]
@@ -269,20 +258,6 @@ class _Reader:
             life.paces = [pace for pace in stream.paces if pace.round < cut]
             life.cpu_seconds = stream.cpu_seconds
         return life
-
-    def _find_gone(self, life: Life, crew: list[Life], start: Start) -> None:
-        """A helper whose records stop may have died, or run on. The others' heartbeats tell."""
-        spans = [(first, max(until, first + 1), False) for first, until in life.holes]
-        if life.seat:
-            life.heard, ran = Spans(), Spans()
-            for mate in (one for one in crew if one is not life):
-                life.heard |= mate.may_have_heard(life.seat)
-                ran |= mate.heard_from(life.seat)
-            moments = last_moments(start.round_ms * start.slowdown / 1000)
-            unlogged = Spans() if life.end else bridged(ran.within(life.rounds, NEVER))
-            spans += [(first, until, until - first <= moments) for first, until in unlogged]
-        own = (*life.host.islands, *life.host.nodes)
-        life.gone = [Gone(0, *span, name=life.host.name, nodes=own) for span in spans]
 
     def _tell_each_order(self, lives: list[Life]) -> None:
         """A worker logs only the last order that it has read. It gets one for each late order."""
@@ -328,6 +303,15 @@ class _Reader:
         run.unlisted_round = min((one.round for one in unknown), default=None)
         run.cell.interrupted = end != "finished" and not run.failures
         return run
+
+
+def _gone(life: Life, counted: int) -> list[Gone]:
+    """The rounds that count, and of which some of its rows are not here."""
+    spans = [(first, max(until, first + 1)) for first, until in life.holes]
+    if life.seat and not life.end and life.rounds < counted:
+        spans.append((life.rounds, counted))
+    own = (*life.host.islands, *life.host.nodes)
+    return [Gone(0, *span, False, name=life.host.name, nodes=own) for span in spans]
 
 
 def _add_epoch(cell: Cell, start: Start, crew: list[Life], until: int, round_ms: float) -> None:

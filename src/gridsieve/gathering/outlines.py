@@ -125,8 +125,7 @@ def _without_repeats(firsts: set[SegmentKey], outlines: Iterable[Segment]) -> li
 def _adds_nothing(one: Segment, later: Segment) -> bool:
     """An older log dates a failure by the segment before it."""
     return (
-        one == Segment(one.key, one.rounds, helped=one.helped, cpu_seconds=one.cpu_seconds)
-        and one.helped.keys() <= later.helped.keys()
+        one == Segment(one.key, one.rounds, cpu_seconds=one.cpu_seconds)
         and one.rounds <= later.rounds
         and one.cpu_seconds <= later.cpu_seconds
         and not later.failures

@@ -36,7 +36,7 @@ class Life:
     end: Ending | None = None
     holes: list[Span] = field(default_factory=list)  # the rounds of segments that are missing
     gone: list[Gone] = field(default_factory=list)
-    heard: Spans | None = None  # when others may have heard it. None: nobody was listening.
+    heard: Spans | None = None  # in older releases, when others may have heard it
     observations: list[Observation] = field(default_factory=list)
     paces: list[Pace] = field(default_factory=list)
     cpu_seconds: float = 0.0

@@ -139,7 +139,6 @@ class Segment(Struct, omit_defaults=True):
     notes: list[tuple[int, bytes]] = []  # island, and whole lines of one writer's ``Notes``
     tapes: list[tuple[int, int, bytes]] = []  # island, controller's index or PLANT, and operations
     saved: list[Saved] = []  # by seat 0 of a live run
-    helped: dict[int, int] = {}  # likewise, by seat: how many segments of a helper it has logged
     stores: list[tuple[int, int, bytes]] = []  # of a virtual run: island, controller and image
     checkpoints: list[tuple[int, int, bytes]] = []  # island, rounds, and (not in an outline) data
     thinned: list[tuple[int, int, int]] = []  # island, and the rounds that this has given up

@@ -6,7 +6,7 @@ import time
 from unittest.mock import Mock
 
 import pytest
-from live_rigs import ENDLESS, hijack, part_of, scenario
+from live_rigs import ENDLESS, hijack, part_of, scenario, wait_for
 
 from gridsieve import scenario as scenarios
 from gridsieve.control.wire.keys import Keyring
@@ -16,7 +16,7 @@ from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.records import log
 
-LIAR, SECOND_HOSTS = "isle-0/0", {"isle-0/1", "isle-0/4"}
+LIAR = "isle-0/0"
 NODES = {f"isle-0/{place}" for place in range(6)}
 # While the file "cut" exists, this host's answers to owners are lost.
 NO_ANSWERS = """
@@ -56,6 +56,11 @@ def finish(run, after: int):
     return [one for one in run.manifest["cells"][0]["epochs"] if one["first_round"] < one["until"]]
 
 
+def stepped(run) -> int:
+    """How far the owner's rows reach, whether they count or not."""
+    return max(one.head.first_round for key, one in log.index([run.out]).items() if not key.seat)
+
+
 def missing(run) -> dict[str, set[int]]:
     """The rounds that each controller lacks, if any."""
     rounds = set(range(run.manifest["rounds_run"]))
@@ -64,22 +69,19 @@ def missing(run) -> dict[str, set[int]]:
 
 @pytest.mark.serial
 @pytest.mark.parametrize("comes_back", [False, True])
-def test_a_lost_helpers_controllers_are_down_until_a_new_crew_has_their_stores(
+def test_a_new_crew_runs_the_rounds_again_that_a_lost_helper_did_not_deliver(
     crew, part, comes_back
 ):
     first, second, _ = crew("--wait", 60 if comes_back else 6)
     second.kill(first)
     shutil.rmtree(second.out)
-    first.logs(lost := first.logged() + 80)
+    lost = first.logged()
     if comes_back:
         part(1, 3, "--spread")
     first.says("takes over isle-0")
     _, after = finish(first, first.logged() + 150)
     assert after["first_round"] >= lost and len(after["hosts"]) == 2 + comes_back
-    assert missing(first).keys() == SECOND_HOSTS
-    assert all(max(lacked) == after["first_round"] - 1 for lacked in missing(first).values())
-    for node in SECOND_HOSTS:
-        assert missing(first)[node] <= first.covered("restart", node=node)
+    assert not missing(first)
 
 
 BRIEF = {"at": 150, "until": 165}
@@ -134,18 +136,21 @@ def test_and_then_leaves_out_one_that_only_the_ledger_hears(part, write, mishaps
 
 
 @pytest.mark.serial
+@pytest.mark.parametrize("is_strict", [False, True])
 def test_a_helper_that_has_run_past_an_order_runs_those_rounds_again(
-    part, write, mishaps, patched, tmp_path
+    part, write, mishaps, patched, tmp_path, is_strict
 ):
     write("open_ended = true\n" + scenario(ENDLESS, controllers=6))
     envs = {1: mishaps.env() | patched(NO_ANSWERS)}
-    first, *_ = (part(at, 3, "--spread", env=envs.get(at)) for at in range(3))
+    options = ("--spread", "--slowdown", 1) if is_strict else ("--spread",)
+    first, *_ = (part(at, 3, *options, env=envs.get(at)) for at in range(3))
     first.logs(20)
     for flag in (flags := [mishaps.cut, tmp_path / "cut"]):
         flag.touch()
     lie = {"do": "hijack", "nodes": ["isle-0/1"], "attack": "garbage", "for": 15}
     event = operator.inject(first.out, lie).event
-    first.says("time waits for 127.0.0.2")
+    if not is_strict:
+        first.says("time waits for 127.0.0.2")
     time.sleep(3)  # in which the helper runs on
     for flag in flags:
         flag.unlink()
@@ -158,20 +163,31 @@ def test_a_helper_that_has_run_past_an_order_runs_those_rounds_again(
 
 
 @pytest.mark.serial
-def test_in_strict_time_an_event_that_found_its_node_down_with_a_helper_runs_late(part, write):
+def test_in_strict_time_the_events_of_a_lost_helper_run_as_planned(part, write):
     write("open_ended = true\n" + scenario(ENDLESS, *ON_THE_SECOND_HOST, controllers=6))
     options = "--spread", "--slowdown", 1
     first, second, _ = (part(at, 3, *options) for at in range(3))
     first.logs(20)
     assert second.kill(first) < BRIEF["at"]
-    first.logs(BRIEF["until"])
+    wait_for(lambda: stepped(first) > BRIEF["until"])
     part(1, 3, *options)
     first.says("isle-0/1 isolated")
-    first.logs(first.logged() + 60)
+    first.logs(BRIEF["until"] + 60)
     operator.stop(first.out)
     first.ends(0)
-    back = first.manifest["cells"][0]["epochs"][-1]["first_round"]
-    assert min(round for round in first.rounds_of("isle-0/4") if round > 150) >= back + 15
+    hits = (row for row in first.rows("events") if row["do"] != "pause")  # a signal may be late
+    assert {(row["round"], row["until"]) for row in hits} == {(BRIEF["at"], BRIEF["until"])}
+
+
+@pytest.mark.serial
+def test_a_run_does_not_end_without_the_last_rounds_of_a_lost_helper(part, write):
+    write(scenario(150, controllers=6))
+    first, second, _ = (part(at, 3, "--spread", "--slowdown", 1, "--wait", 5) for at in range(3))
+    first.logs(20)
+    assert second.kill(first) < 150
+    first.ends(0)
+    assert first.manifest["rounds_run"] == 150 and not first.manifest["gone"]
+    assert len(first.rounds_of("isle-0/1")) > 130
 
 
 @pytest.mark.serial
@@ -206,26 +222,15 @@ def test_an_owner_that_was_frozen_for_less_than_the_wait_skips_no_round(crew):
 
 
 @pytest.mark.serial
-def test_time_waits_for_the_records_of_a_helper_that_is_heard(crew, patched, tmp_path):
-    first, *_ = crew(second=patched(NO_ANSWERS))
-    (tmp_path / "cut").touch()
-    cut_at = first.logged()
-    time.sleep(6)  # twice as long as the owner waits for an answer
-    ran = first.logged() - cut_at
-    (tmp_path / "cut").unlink()
-    assert len(finish(first, cut_at + 120)) == 1 and not missing(first) and ran * 0.02 <= 2.5
-
-
-@pytest.mark.serial
-def test_records_that_a_cut_has_held_up_come_later(crew, patched, mishaps, tmp_path):
+def test_the_rounds_of_a_cut_count_once_their_records_have_come(crew, patched, mishaps, tmp_path):
     first, *_ = crew(second=patched(NO_ANSWERS) | mishaps.env())
     (tmp_path / "cut").touch()
     mishaps.cut.touch()
-    first.logs(first.logged() + 200)
+    cut_at = first.logged()
+    wait_for(lambda: stepped(first) > cut_at + 200)
     event = operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.1}).event
-    first.logs(event.at + 10)
-    helpers = (one for key, one in log.index([first.out]).items() if key.seat == 1)
-    assert max(one.outline().rounds for one in helpers) < event.at - 100
+    wait_for(lambda: stepped(first) > event.at + 10)
+    assert first.logged() < event.at - 100
     (tmp_path / "cut").unlink()
     mishaps.cut.unlink()
     assert len(finish(first, 0)) == 1 and not missing(first)
@@ -239,9 +244,7 @@ def test_a_helper_that_only_its_owner_cannot_reach_is_left_out(crew, patched, tm
     first.logs(first.logged() + 100)
     operator.stop(first.out)
     first.ends(0)
-    assert missing(first).keys() == SECOND_HOSTS
-    assert all(len(lacked) * 0.02 <= 2 for lacked in missing(first).values())
-    assert all(first.manifest["rounds_run"] - 1 in first.rounds_of(node) for node in NODES)
+    assert not missing(first)
 
 
 def test_no_link_of_one_epoch_opens_in_another(tmp_path):

@@ -13,6 +13,7 @@ from gridsieve.engine.live.orders import Amendment
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.scenario.model import Event
+from gridsieve.system.rounds import NEVER
 
 Orders = list[tuple[int, list[Amendment]]]  # that a cell has had so far
 
@@ -24,11 +25,19 @@ def _needs_its_nodes(event: Event) -> bool:
     return event.kind.target != "operator" and not event.kind.moves_grid
 
 
-def is_missed(event: Event, nodes: list[str], round: int) -> bool:
-    """Whether it is too late for it, on a host that has run these nodes up to this round."""
-    if event.until is None or not _needs_its_nodes(event) or {*nodes}.isdisjoint(event.named):
-        return False
-    return round > max(event.at, event.until - _ENOUGH_ROUNDS)
+def first_needed(orders: Orders, part: Part, nodes: Iterable[str]) -> int:
+    """The first round in which any of these nodes must have one of these orders."""
+    if not orders:
+        return NEVER
+    islands = (part.scenario.islands[number] for number in part.islands)
+    named, own = {island.name: island for island in islands}, {*nodes}
+    new = (one.event for number, made in orders for one in made if one.number >= number)
+    starts = (
+        event.at
+        for event in new
+        if any(own.intersection(event.actors_on(named[name])) for name in event.by_island())
+    )
+    return min(starts, default=NEVER)
 
 
 class Absences:

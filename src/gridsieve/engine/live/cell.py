@@ -178,8 +178,7 @@ class Cell(PartThread):
             if absences.awaited_in_vain and self._seat.trouble is None:  # so a new crew can be had
                 self._crew.give_up(absences.awaited_in_vain)
                 break
-            is_ahead = self._crew.is_far_behind(group.clock, supervision.rounds)
-            group.clock.pause(is_needed or is_ahead or not self._seat.has_room())
+            group.clock.pause(is_needed or not self._seat.has_room())
             if not self.inbox.empty() and self._read_inbox():
                 supervision.hurry()
             self._crew.follow(group.clock)
@@ -200,7 +199,9 @@ class Cell(PartThread):
         if failure is not None:
             self._fail(str(failure), self._rounds)
         if self._is_over or self._has_failed:
-            self._rounds = furthest
+            self._count(furthest)
+        if self._rounds < furthest and not self._is_in_a_hurry():
+            self._is_over = False  # a new crew runs the rest
 
     def _count(self, rounds: int) -> None:
         """Of so many that have run here, those count whose records the helpers have delivered."""

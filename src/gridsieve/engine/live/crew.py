@@ -1,7 +1,7 @@
 """An owner's side of ``--spread``: it directs the helpers of a cell, and logs their records.
 
-No host joins a cell that runs. The controllers of a helper that fails stay down while the plants
-run on. Once the ledger has given that helper up, the cell ends and a new crew takes its islands.
+No host joins a cell that runs. A round counts once every helper has delivered its records. If one
+is given up, or gets an order too late, the cell ends and a new crew runs the later rounds again.
 """
 
 import math
@@ -13,7 +13,7 @@ from threading import Event, Lock, Thread
 
 from msgspec import msgpack
 
-from gridsieve.engine.live.absences import Orders, is_missed
+from gridsieve.engine.live.absences import Orders, first_needed
 from gridsieve.engine.live.host import Host
 from gridsieve.engine.live.layout import Layout
 from gridsieve.engine.live.orders import Amendment
@@ -23,12 +23,11 @@ from gridsieve.engine.live.processes.mates import PATIENCE_S
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, Status
 from gridsieve.engine.live.startup import LEAD_S
-from gridsieve.records.history import last_moments
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Saved
+from gridsieve.system.rounds import NEVER
 
 _CALL_S = 0.1  # between two calls, unless there is news for the helper
-_UNDELIVERED = 0.6  # of the rounds that a failure may take. The rest is for time to stop in.
 _NETWORK_LEAD_S = 0.8  # for the time of the start to reach every helper through some loss
 
 
@@ -76,8 +75,7 @@ class Crew:
         self._ports: list[list[int]] = []
         self.orders: Orders = []
         self._starts_at: float | None = None  # on the monotonic clock
-        self._round, self._end = charter.first, 0
-        self._has_overshot = False  # a helper has run past an event that is yet to begin here
+        self._end = 0
         self._is_closed = False
 
     @property
@@ -128,27 +126,20 @@ class Crew:
 
     def follow(self, clock: SharedClock) -> None:
         """Pass on its start and its end."""
-        self._round = math.floor(clock.front())
         if self._starts_at is None or self._end != clock.end:
             self._end = clock.end
             self._starts_at = clock.epoch + float(clock.first - 1) * clock.period
             self._wake()
 
     def collect(self, recorder: Recorder) -> float:
-        """Record what has come. Returns the rounds that it covers, of those who are in touch."""
+        """Record what has come. Returns the rounds that all helpers have run as ordered."""
         for helper in self._helpers:
             while not helper.deliveries.empty():
                 delivery = helper.deliveries.get()
                 recorder.add(*delivery.stored)
                 recorder.add_frames(delivery.frames)
                 helper.rounds = math.inf if delivery.is_last else delivery.rounds
-        return min((one.rounds for one in self._helpers if one.is_in_touch()), default=math.inf)
-
-    def is_far_behind(self, clock: SharedClock, rounds: int) -> bool:
-        """Whether a helper that is heard here would take too many rows with it, if it failed."""
-        most = _UNDELIVERED * last_moments(clock.period)
-        heard = (one for seat, one in enumerate(self._helpers, 1) if not clock.shunned >> seat & 1)
-        return any(rounds - helper.rounds > most for helper in heard)
+        return min(map(self._valid_rounds, self._helpers), default=math.inf)
 
     def is_awaited(self, is_patient: bool) -> bool:
         """Whether a helper may yet deliver records. Only the patient wait for a silent one."""
@@ -160,8 +151,10 @@ class Crew:
 
     def is_broken_up(self) -> bool:
         """Whether the cell is to end, and its islands to go on with another crew."""
-        is_gone = (one.status.is_leaving or self._is_lost(one) for one in self._helpers)
-        return self._has_overshot or any(is_gone)
+        return any(
+            one.status.is_leaving or one.status.missed < NEVER or self._is_lost(one)
+            for one in self._helpers
+        )
 
     def give_up(self, seats: set[int]) -> None:
         for seat in seats:
@@ -171,6 +164,12 @@ class Crew:
         """A helper ends its share when the ledger says that the epoch is over."""
         self._is_closed = True
         self._wake()
+
+    def _valid_rounds(self, helper: _Helper) -> float:
+        """An order that its workers do not have yet may turn out to have come too late."""
+        status = helper.status
+        unposted = first_needed(self.orders[status.posted :], self._part, helper.nodes)
+        return min(helper.rounds, status.missed, unposted)
 
     def _is_lost(self, helper: _Helper) -> bool:
         return helper.writer in self._host.out_of_reach
@@ -218,12 +217,7 @@ class Crew:
         answer = self._host.seat.call(helper.writer, TOPIC, msgpack.encode(directions))
         helper.heard_at, helper.silent_s = time.monotonic(), 0.0
         helper.round_trip_s = min(helper.round_trip_s, helper.heard_at - began)
-        status = msgpack.decode(answer, type=Status)
-        for number, amendments in directions.orders:
-            for event in (one.event for one in amendments if one.number == number):
-                if self._round < event.at and is_missed(event, helper.nodes, status.round):
-                    self._has_overshot = True
-        helper.status = status
+        helper.status = status = msgpack.decode(answer, type=Status)
         for delivery in status.deliveries:
             helper.deliveries.put(delivery)
         helper.taken += len(status.deliveries)

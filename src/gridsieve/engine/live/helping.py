@@ -11,12 +11,11 @@ from threading import Lock
 from msgspec import msgpack
 
 from gridsieve.engine.live import restoring
-from gridsieve.engine.live.absences import Orders
+from gridsieve.engine.live.absences import Orders, first_needed
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.dispatcher import next_round
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.host import Host
-from gridsieve.engine.live.orders import Amendment
 from gridsieve.engine.live.part_thread import LOOK_S, PartThread
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, Status
@@ -26,6 +25,7 @@ from gridsieve.errors import MachineError, SimulatorError
 from gridsieve.records.observations import LateStart, OrderPosted
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Start
+from gridsieve.system.rounds import NEVER
 
 _DELIVERIES = 16  # in one answer, after a cut has left many
 
@@ -42,8 +42,7 @@ class Share(PartThread):
         self._all_ports: list[list[int]] = []
         self._is_ready = False
         self._orders: Orders = []
-        self._reached = directions.charter.first  # the round that has been run
-        self._posted = 0  # of those
+        self._posted, self._missed = 0, NEVER  # as in ``Status``
         self._starts_at, self._end = math.inf, 0
         self._deliveries: deque[Delivery] = deque()
         self._taken = 0  # those before them
@@ -61,9 +60,8 @@ class Share(PartThread):
                 self._taken += 1
             deliveries = list(islice(self._deliveries, _DELIVERIES))
             is_leaving, orders = self.is_leaving and self._starts_at < math.inf, len(self._orders)
-            return Status(
-                self._ports, self._is_ready, is_leaving, orders, deliveries, self._reached
-            )
+            posted = self._posted, self._missed
+            return Status(self._ports, self._is_ready, is_leaving, orders, deliveries, *posted)
 
     def is_delivered(self) -> bool:
         return not self.is_alive() and not self._deliveries
@@ -99,8 +97,7 @@ class Share(PartThread):
         early = self._new_orders()
         with host.seat.starting_plug_ins():
             group = startup.spawn(configs, [configs.order(*order) for order in early])
-            for order in early:
-                self._log_order(*order, first)
+            self._note_posted(early, NEVER)
             startup.warm_up()
         self._is_ready = True
         self._until(lambda: self._starts_at < math.inf)
@@ -123,7 +120,6 @@ class Share(PartThread):
                 raise Dismissed
             self._obey(configs, group)
             group.clock.pause(absences.stop_time(group.clock))
-            self._reached = supervision.rounds
             if supervision.tick():
                 self._rounds = supervision.rounds
                 self._deliver(recorder.cut(self._rounds)[0])
@@ -136,9 +132,11 @@ class Share(PartThread):
         self._deliver(recorder.close(self._rounds, "released"), is_last=True)
 
     def _obey(self, configs: Configs, group: ProcessGroup) -> None:
-        for order in self._new_orders():
-            group.post(configs.order(*order))
-            self._log_order(*order, next_round(group.clock))
+        if new := self._new_orders():
+            for order in new:
+                group.post(configs.order(*order))
+            needed = first_needed(new, self._part, self._part.own_nodes())
+            self._note_posted(new, needed if needed < next_round(group.clock) else NEVER)
         if self._end < group.clock.end:
             group.clock.set_end(self._end)
         elif self._end > group.clock.end:
@@ -146,14 +144,17 @@ class Share(PartThread):
 
     def _new_orders(self) -> Orders:
         with self._lock:
-            new, self._posted = self._orders[self._posted :], len(self._orders)
-        return new
+            return self._orders[self._posted :]
 
-    def _log_order(self, number: int, amendments: list[Amendment], soonest: int) -> None:
+    def _note_posted(self, orders: Orders, missed: int) -> None:
+        """No round counts from the one that they have ``missed``. So all are logged as timely."""
         numbers = {self._part.scenario.islands[at].name: at for at in self._part.islands}
-        for event in (one.event for one in amendments if one.rank == number):
-            for island in event.by_island():
-                self._recorder.add(OrderPosted(max(event.at, soonest), number, numbers[island]))
+        for number, amendments in orders:
+            for event in (one.event for one in amendments if one.rank == number):
+                for island in event.by_island():
+                    self._recorder.add(OrderPosted(event.at, number, numbers[island]))
+        with self._lock:
+            self._posted, self._missed = self._posted + len(orders), min(self._missed, missed)
 
     def _deliver(self, frames: list[bytes], is_last: bool = False) -> None:
         delivery = Delivery(self._rounds, frames, self._recorder.take_stored(), is_last)

@@ -43,7 +43,6 @@ class Recorder:
         self._cpu_s = dict[int, float]()  # by process
         self._stored: list[Stored] = []  # at a helper
         self._helpers_frames: list[bytes] = []
-        self._helped: dict[int, int] = {}
         self._until_checkpoint = 0  # bytes
 
     def begin(self, start: Start) -> None:
@@ -100,7 +99,6 @@ class Recorder:
         if self._rounds >= self._tape_end:
             segment.tapes = []
         segment.rounds = self._rounds = rounds
-        segment.helped = self._helped
         gone = superseded(segment.observations)
         segment.observations = [o for at, o in enumerate(segment.observations) if at not in gone]
         frame = log.encode(self._run, segment, self._plant_sizes)

@@ -11,6 +11,7 @@ from msgspec import Struct
 from gridsieve.engine.live.orders import Amendment
 from gridsieve.records.observations import Stored
 from gridsieve.records.segment import Saved
+from gridsieve.system.rounds import NEVER
 
 TOPIC: Final = "share"
 
@@ -49,4 +50,5 @@ class Status(Struct, omit_defaults=True):
     is_leaving: bool = False  # so the cell is to stop, and go on without it
     orders: int = 0  # how many it has
     deliveries: list[Delivery] = []  # from ``taken`` on
-    round: int = 0  # that it has got to
+    posted: int = 0  # how many of the orders its workers have
+    missed: int = NEVER  # the first round that they have run without an order for it
