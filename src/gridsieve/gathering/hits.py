@@ -1,6 +1,7 @@
 """The rounds in which a live run's events really began and ended, from what its hosts observed.
 
-An order can come late, as after a partition, and so can a signal.
+An owner gives a late order new rounds. But a signal can be late too, and an owner can stall while
+it posts an order.
 """
 
 from bisect import bisect_right
@@ -23,6 +24,7 @@ from gridsieve.records.observations import (
     Postponed,
     Prolonged,
     Restarting,
+    Scheduled,
     Signalled,
     Stage,
 )
@@ -40,6 +42,42 @@ def _by_node(homes: Mapping[str, Witness], kind: type[_Kind]) -> dict[str, list[
             if homes.get(seen.node) is host:
                 found[seen.node].append(seen)
     return found
+
+
+class Schedule:
+    """The run's events, with the rounds that one island's owners have given them."""
+
+    def __init__(
+        self, history: History, island: Island, moves: Iterable[Scheduled], rounds: int
+    ) -> None:
+        self.scenario, self.orders, self.cuts = history.scenario, history.orders, history.cuts
+        self._listed, self._island, self._rounds = history.scenario.events, island, rounds
+        self._moves = {one.event: one for one in moves if one.event < len(self._listed)}
+        if self._moves:
+            self.scenario = replace(self.scenario, events=[*self._listed])
+            self.cuts = dict(self.cuts)
+        for number, one in self._moves.items():
+            self.scenario.events[number] = one.applied_to(listed := self._listed[number])
+            if (cut := self.cuts.get(number)) and cut.until:
+                until = max(cut.until + one.round - listed.at, one.until)
+                self.cuts[number] = cut._replace(until=until)
+
+    def correct(self, hit: Hit) -> bool:
+        """Whether its island got as far as that."""
+        if moved := self._moves.get(hit.event):
+            hit.round, hit.until = moved.round, moved.until if moved.until <= self._rounds else None
+        return hit.round < self._rounds
+
+    def faults(self) -> Iterator[Fault]:
+        """For each node of a late order, the rounds from its date until it began."""
+        for number, moved in sorted(self._moves.items()):
+            listed, until = (
+                self._listed[number],
+                moved.round if moved.round < self._rounds else None,
+            )
+            if listed.at < min(moved.round, self._rounds):
+                for node in dict.fromkeys(listed.by_island()[self._island.name].named):
+                    yield Fault(listed.at, until, node, None, "silence", "order")
 
 
 class Signals:
@@ -165,15 +203,15 @@ class Deliveries:
 
     def __init__(
         self,
-        history: History,
+        schedule: Schedule,
         island: Island,
         homes: Mapping[str, Witness],
         prolonged: Mapping[int, Prolonged],
         rounds: int,
     ) -> None:
-        self._events, self._island = history.scenario.events, island
+        self._events, self._island = schedule.scenario.events, island
         self._homes, self._prolonged, self._rounds = homes, prolonged, rounds
-        self._injected, self._cut_short = history.orders, history.cuts
+        self._injected, self._cut_short = schedule.orders, schedule.cuts
         # The first round in which a host had posted an order, and a node or a plant had read it.
         self._posted: dict[tuple[Witness, int], int] = {}
         self._read: dict[tuple[str, int], int] = {}

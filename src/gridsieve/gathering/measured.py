@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from functools import cache, partial
 from typing import NamedTuple
 
-from gridsieve.gathering.hits import Deliveries, Signals
+from gridsieve.gathering.hits import Deliveries, Schedule, Signals
 from gridsieve.gathering.silences import Silence
 from gridsieve.gathering.witness import Witness, as_faults
 from gridsieve.records.faults import AFRESH, DATAGRAMS, Fault
@@ -21,6 +21,7 @@ from gridsieve.records.observations import (
     NoRig,
     Prolonged,
     Restarting,
+    Scheduled,
     Undelivered,
     Unfinished,
 )
@@ -79,23 +80,27 @@ class _Island:
         gaps: Gaps,
         numbers: Sequence[int],
     ) -> None:
-        self._scenario = scenario = history.scenario
-        self._gaps, self._island = gaps, (island := scenario.islands[number])
+        self._gaps, self._island = gaps, (island := history.scenario.islands[number])
         self._rounds = rounds = witnesses.rounds
         self._always = Spans([(0, rounds)])
         names = (*island.nodes, island.name)  # the last stands for its plant
         own = {one: one.of(gaps) for one in dict.fromkeys(witnesses.homes[name] for name in names)}
         self._homes = homes = {name: own[witnesses.homes[name]] for name in names}
         self._hosts = hosts = list(own.values())
+        moves = (one for one in homes[island.name].seen[Scheduled] if one.island == number)
+        self._schedule = schedule = Schedule(history, island, moves, rounds)
+        self._scenario = scenario = schedule.scenario
         told = (one for host in hosts for one in host.seen[Prolonged] if one.island == number)
         self._prolonged = {one.event: one for one in sorted(told, key=lambda one: one.round)}
         self._signals = Signals(scenario, numbers, homes, self._prolonged, rounds)
-        self._deliveries = Deliveries(history, island, homes, self._prolonged, rounds)
+        self._deliveries = Deliveries(schedule, island, homes, self._prolonged, rounds)
         self._ordered: dict[str, list[tuple[int, int | None]]] = defaultdict(list)  # down, by node
         self._silence = cache(partial(_silence, rounds))  # a method would make a cycle
 
     def correct(self, hit: Hit) -> bool:
         """Whether it happened. It gets the round in which its signal or its order really came."""
+        if not self._schedule.correct(hit):
+            return False
         target = self._scenario.events[hit.event].kind.target
         if target != "process":
             return self._deliveries.correct(hit) and (
@@ -117,7 +122,7 @@ class _Island:
             found.full_sockets.extend(one for one in host.seen[FullSocket] if one.node in names)
             found.hangs.extend(one for one in host.hangs() if one.node in names)
         found.faults.extend([*self._silences(), *self._black_holes(), *self._deliveries.faults()])
-        found.faults.extend(self._local_losses())
+        found.faults.extend([*self._schedule.faults(), *self._local_losses()])
         self._add_missing_plant(self._island, found)
         found.faults.extend(self._signals.faults())
         found.slow_starts.extend(self._slow_starts())

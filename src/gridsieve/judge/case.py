@@ -44,7 +44,7 @@ class CaseHit(NamedTuple):
         return np.asarray((rounds >= self.start) & (rounds < self.until))
 
     def is_due(self, rounds: Array) -> Array:
-        """When a hijack is to lie. One that runs late keeps the beat of its plan."""
+        """When a hijack is to lie."""
         return np.asarray(self.lasts(rounds) & ((rounds - self.event.at) % self.event.every == 0))
 
 
@@ -180,8 +180,9 @@ class Case:
 
     @cached_property
     def _as_dated(self) -> Scenario:
-        dates = {hit.number: hit.event.at for hit in self.hits}
-        events = [replace(one, at=dates.get(number, one.at)) for number, one in self.events]
+        dated = {hit.number: hit.event for hit in self.hits}
+        pairs = ((one, dated.get(number, one)) for number, one in self.events)
+        events = [replace(one, at=ran.at, until=ran.until) for one, ran in pairs]
         return replace(self.settings, events=events)
 
     @cached_property
@@ -313,15 +314,17 @@ def _event(scenario: Scenario, number: int, do: str, kind: str | None) -> Event:
 
 
 def _dated(case: Case) -> Iterator[CaseHit]:
-    """An order that goes by its date, and reached its island late, is an event of that round."""
+    """An order that reached its island late is an event of the round in which it began."""
     came = defaultdict(list)
     for fault in case.faults:
         if fault.kind == LATE_ORDER:
             came[fault.start, fault.node].append(fault.until)
     for hit in case.hits:
-        dates = [at for at in came.get((hit.event.at, hit.node), ()) if at <= hit.start]
-        is_dated = dates and hit.event.goes_by_date
-        yield hit._replace(event=replace(hit.event, at=max(dates))) if is_dated else hit
+        event = hit.event
+        if dates := [at for at in came.get((event.at, hit.node), ()) if at <= hit.start]:
+            delay = max(dates) - event.at
+            event = replace(event, at=event.at + delay, until=event.until and event.until + delay)
+        yield hit._replace(event=event)
 
 
 def _unlogged(case: Case) -> Iterator[CaseHit]:

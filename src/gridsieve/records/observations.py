@@ -8,6 +8,10 @@ from collections.abc import Iterable
 from typing import Any, Final, Literal, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
+
+from gridsieve.scenario.model import Event
+from gridsieve.system.rounds import NEVER
 
 SLOW_SYNC_ROUNDS: Final = 5
 Stage = Literal["opening", "opened", "starting", "ready"]  # a store; and then the user's code
@@ -220,8 +224,19 @@ class OrderPosted(Seen, frozen=True):
     island: int = -1
 
 
+class Scheduled(Seen, frozen=True):
+    """An island runs an event from this round on, and not as it is listed. The last one counts."""
+
+    event: int
+    island: int
+    until: int  # ``NEVER`` if it has no end
+
+    def applied_to(self, event: Event) -> Event:
+        return replace(event, at=self.round, until=self.until if self.until < NEVER else None)
+
+
 class Prolonged(Seen, frozen=True):
-    """An event runs from this round on: it came too late to last, or to come in its order."""
+    """Only in older releases: a late event runs from this round on. A part may have run before."""
 
     event: int
     island: int
@@ -357,6 +372,7 @@ Observation = (
     | Offered
     | Thinned
     | OrderPosted
+    | Scheduled
     | Prolonged
     | Broken
     | Note

@@ -8,7 +8,7 @@ from collections import defaultdict, deque
 from typing import TypeVar
 
 from gridsieve.records import store
-from gridsieve.records.observations import Prolonged, Snapshot, Stepped, Stored
+from gridsieve.records.observations import Scheduled, Snapshot, Stepped, Stored
 from gridsieve.records.segment import PLANT, Pages, Saved
 
 Key = TypeVar("Key")
@@ -23,7 +23,7 @@ class IslandState:
         self.snapshot: bytes | None = None
         self.inputs: list[bytes] = []  # of the plant's rounds since
         self.memories: dict[int, dict[str, bytes]] = defaultdict(dict)  # by place
-        self.prolonged: dict[int, Prolonged] = {}  # by event, until each is over
+        self.scheduled: dict[int, Scheduled] = {}  # by event
         self._stores: dict[int, Pages] = defaultdict(dict)
         self._early: dict[int, Pages] = {}
         self._ahead: dict[int, deque[Change]] = defaultdict(deque)  # by place, or PLANT
@@ -37,7 +37,7 @@ class IslandState:
         for place, pages in saved.pages.items():
             _update(self._stores[place], pages)
         self._early |= saved.early
-        self.prolonged = {one.event: one for one in saved.prolonged}
+        self.scheduled |= {one.event: one for one in saved.scheduled}
         for place, changed in saved.memories.items():
             _update(self.memories[place], changed)
         if saved.snapshot is not None:
@@ -62,7 +62,6 @@ class IslandState:
                 else:
                     self.snapshot = changes.snapshot = seen.data
                     self.inputs, changes.inputs = [], []
-        self.prolonged = {at: one for at, one in self.prolonged.items() if one.until > rounds}
         return self._with_the_rest(changes)
 
     def whole(self) -> Saved:
@@ -82,7 +81,7 @@ class IslandState:
 
     def _with_the_rest(self, saved: Saved) -> Saved:
         """What each segment repeats."""
-        saved.prolonged = [*self.prolonged.values()]
+        saved.scheduled = [*self.scheduled.values()]
         return saved
 
     def _store(self, place: int, seen: Stored, changes: Saved) -> None:

@@ -11,7 +11,7 @@ from msgspec import Struct, field
 
 from gridsieve.records.info import Pace, PublicKeys
 from gridsieve.records.mark import Mark
-from gridsieve.records.observations import Observation, Prolonged
+from gridsieve.records.observations import Observation, Scheduled
 from gridsieve.records.orders import End
 
 PLANT: Final = -1
@@ -104,7 +104,7 @@ class Saved(Struct, omit_defaults=True):
     memories: dict[int, dict[str, bytes]] = {}  # as in ``Stored``
     snapshot: bytes | None = None  # the plant's newest checkpoint
     inputs: list[bytes] = []  # of its rounds after that one, or after those of the last segment
-    prolonged: list[Prolonged] = []  # all events that are still running late
+    scheduled: list[Scheduled] = []  # the events that have got other rounds
 
 
 class Host(Struct):

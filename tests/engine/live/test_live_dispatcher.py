@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.records import orders
-from gridsieve.records.observations import OrderPosted, Prolonged
+from gridsieve.records.observations import OrderPosted, Scheduled
 from gridsieve.records.orders import Injected, Stop
 from gridsieve.scenario.model import Event
 
@@ -28,6 +28,10 @@ def fleet():
     yield make
     for one in made:
         one.exits.close()
+
+
+def rounds_of(cell):
+    return {number: (event.at, event.until) for number, event in cell.events.items()}
 
 
 def enter(seat, islands, order):
@@ -91,63 +95,85 @@ def test_an_event_that_crosses_a_stop_puts_the_end_off_while_no_worker_has_left(
 
 
 @pytest.mark.parametrize(
-    ("sync_rounds", "begins", "until"), [(40, 5051, 5081), (70, 5071, 5081), (80, 5081, 5111)]
+    ("sync_rounds", "begins", "until"), [(40, 5051, 5081), (70, 5096, 5126), (80, 5106, 5136)]
 )
-def test_an_event_that_is_saved_late_runs_late_and_says_so(fleet, sync_rounds, begins, until):
+def test_an_event_that_is_saved_late_is_moved_whole_and_says_so(fleet, sync_rounds, begins, until):
     (host,) = fleet(1)
     cell = host.run(1, 5000)
     host.before_order = lambda: cell.go_to(5000 + sync_rounds)
     confirmed = host.desk.inject(TRIP)
     assert (confirmed.event.at, confirmed.begins) == (5051, begins)
     assert (f"begins by round {begins}" in confirmed.caveat()) == (begins > 5051)
-    assert cell.events[0].until == until and OrderPosted(begins, 0, 1) in cell.logged
-    assert (Prolonged(begins, 0, 1, until) in cell.logged) == (until > 5081)
+    assert rounds_of(cell) == {0: (begins, until)} and OrderPosted(begins, 0, 1) in cell.logged
+    assert (Scheduled(begins, 0, 1, until) in cell.logged) == (until > 5081)
 
 
-DATED = [
-    *(Event(at=320, do=do, nodes=["isle-1/1"]) for do in ("load", "cut", "restore", "reinstate")),
-    Event(at=320, until=900, do="limit", nodes=["isle-1/1"], max_kw=5.0),
+NODE = {"nodes": ["isle-1/0"]}
+LIE = {"do": "hijack", "attack": "random", **NODE}
+LATE = [
+    *(Event(at=320, do=do, **NODE) for do in ("load", "cut", "restore", "reinstate")),
+    Event(at=320, until=900, do="limit", max_kw=5.0, **NODE),
+    Event(at=320, until=340, do="crash", **NODE),
+    Event(at=320, until=1120, **LIE),
 ]
 
 
-@pytest.mark.parametrize("event", DATED, ids=lambda event: event.do)
-@pytest.mark.parametrize(("first", "dated"), [(800, 701), (690, 690), (300, 320)])
-def test_an_order_that_others_may_have_passed_is_dated_anew_for_all_epochs(
-    fleet, event, first, dated
-):
-    """Unless the round in which it came turns out to be void."""
+@pytest.mark.parametrize("event", LATE, ids=lambda event: event.do)
+@pytest.mark.parametrize("first", [2000, 800, 690])
+def test_a_late_order_keeps_its_new_rounds_in_all_epochs(fleet, event, first):
     (host,) = fleet(1)
     cell = host.run(1, 700)
     enter(host, [1], Injected(event))
-    assert cell.events == {0: replace(event, at=701)}
-    (late,) = (one for one in cell.logged if isinstance(one, Prolonged))
+    assert cell.events == {0: replace(event, at=726, until=event.until and event.until + 406)}
+    (late,) = (one for one in cell.logged if isinstance(one, Scheduled))
     host.log(1, first, orders=1)
     heir = host.fleet.join(0)
     heir.fence(host)
     heir.take(1)
-    cell.state.prolonged[0] = late
+    cell.state.scheduled[0] = late
     again = heir.run(1, first - 1, first, states=[cell.state])
-    assert len(again.posted) == 1 and again.events == {0: replace(event, at=dated)}
-    known = [*cell.state.prolonged.values(), *again.logged]
-    assert [one.round for one in known if isinstance(one, Prolonged)] == [dated] * (dated > 320)
+    assert len(again.posted) == 1 and again.events == cell.events
+    assert [one for one in again.logged if isinstance(one, Scheduled)] == [late]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reinstatement has passed it")
-def test_a_hijack_that_comes_after_the_reinstatement_which_was_to_end_it_still_runs(fleet):
-    node = {"nodes": ["isle-1/0"]}
-    (host,) = fleet(1, replace(MODEL, events=[Event(at=520, do="reinstate", **node)]))
+@pytest.mark.parametrize(
+    ("cleaned", "rounds"), [(520, (726, 926)), (740, (750, 1170)), (900, (726, 900))]
+)
+def test_a_late_hijack_runs_whenever_the_reinstatement_which_was_to_end_it_comes(
+    fleet, cleaned, rounds
+):
+    (host,) = fleet(1, replace(MODEL, events=[Event(at=cleaned, do="reinstate", **NODE)]))
     cell = host.run(1, 700)
-    enter(host, [1], Injected(Event(at=320, until=520, do="hijack", attack="random", **node)))
-    assert cell.events[1].active(701)
+    enter(host, [1], Injected(Event(at=320, until=cleaned, **LIE)))
+    assert rounds_of(cell) == {1: rounds}
 
 
-@pytest.mark.parametrize(("cleaned", "until"), [(90, 60), (110, 110), (200, 120)])
-def test_a_hijack_that_runs_late_does_not_outlast_a_reinstatement(fleet, cleaned, until):
+@pytest.mark.parametrize(("cleaned", "until"), [(50, 135), (90, 145), (200, 145)])
+def test_a_reinstatement_is_moved_with_the_hijack_before_it(fleet, cleaned, until):
     (host,) = fleet(1)
-    node = {"nodes": ["isle-1/0"]}
-    enter(host, [1], Injected(Event(at=40, until=60, do="hijack", attack="random", **node)))
-    enter(host, [1], Injected(Event(at=cleaned, do="reinstate", **node)))
-    assert host.run(1, 100, first=100).events[0].until == until
+    enter(host, [1], Injected(Event(at=40, until=60, **LIE)))
+    enter(host, [1], Injected(Event(at=cleaned, do="reinstate", **NODE)))
+    enter(host, [1], Injected(Event(at=200, do="load", nodes=["isle-1/1"])))
+    moved = {0: (125, until), 1: (cleaned + 85, None), 2: (200, None)}
+    assert rounds_of(host.run(1, 100, first=100)) == moved
+
+
+def test_a_later_reinstatement_ends_a_hijack_that_runs_late(fleet):
+    (host,) = fleet(1)
+    cell = host.run(1, 700)
+    enter(host, [1], Injected(Event(at=320, until=520, **LIE)))
+    cell.go_to(750)
+    enter(host, [1], Injected(Event(at=800, do="reinstate", **NODE)))
+    assert rounds_of(cell) == {0: (726, 800), 1: (800, None)}
+    assert Scheduled(726, 0, 1, 800) in cell.logged
+
+
+def test_a_hijack_goes_on_for_all_its_nodes_until_a_late_reinstatement(fleet):
+    lie = Event(at=50, **LIE | {"nodes": ["isle-1/0", "isle-1/1"]})
+    (host,) = fleet(1, replace(MODEL, events=[lie]))
+    cell = host.run(1, 700)
+    enter(host, [1], Injected(Event(at=320, do="reinstate", **NODE)))
+    assert rounds_of(cell) == {0: (50, 726), 1: (726, None), 2: (726, None)}
 
 
 def test_an_event_whose_sync_outlasts_the_run_is_not_confirmed(fleet):
@@ -171,7 +197,7 @@ def test_an_event_that_the_store_may_have_is_not_confirmed_nor_denied(fleet):
         host.desk.inject(TRIP)
 
 
-@pytest.mark.parametrize(("first", "begins", "until"), [(980, 1180, 1210), (1300, 1300, 1330)])
+@pytest.mark.parametrize(("first", "begins", "until"), [(980, 1180, 1210), (1300, 1325, 1355)])
 def test_the_next_owner_runs_an_event_that_a_dead_one_never_had(fleet, first, begins, until):
     survivor, dead = fleet()
     dead.log(1, 980)
@@ -195,7 +221,7 @@ def test_the_next_owner_runs_no_event_again_that_is_over(fleet):
     survivor.take(1)
     cell = survivor.run(1, 2000, 2000)
     assert not cell.dispatcher.has_rounds() and event.until < 2000
-    assert not [one for one in cell.logged if isinstance(one, Prolonged)]
+    assert not [one for one in cell.logged if isinstance(one, Scheduled)]
 
 
 def test_an_event_that_comes_while_a_cell_starts_reaches_its_workers_and_helpers(fleet):

@@ -22,9 +22,9 @@ from gridsieve.records.observations import (
     MonitorGap,
     OrderPosted,
     OrdersRead,
-    Postponed,
     Prolonged,
     Restarting,
+    Scheduled,
     Signalled,
     SlowSync,
     Stopped,
@@ -410,13 +410,21 @@ def test_an_outage_does_not_take_the_logged_rounds_of_a_crash_just_before_it():
     assert spans(found, "restart") == [(768, 775)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no signal of its own")
 def test_a_late_crash_that_finds_its_node_down_begins_when_it_came():
-    seen = Signalled(520, B, 520), Postponed(521, B, 753, 1), Signalled(900, B, 900)
-    lives = life(0, obeyed(723, 1), Prolonged(723, 1, 0, 753)), life(1, obeyed(723, 1), *seen)
+    seen = Signalled(520, B, 520), Signalled(900, B, 900)
+    lives = life(0, Scheduled(723, 1, 0, 753), obeyed(723, 1)), life(1, obeyed(723, 1), *seen)
     rounds = (520, 900), (318, 348)
     crashes = [{"at": at, "until": until, "do": "crash", "nodes": [B]} for at, until in rounds]
     assert rounds_of(derive(*lives, events=crashes, injected=[1]))[1] == (1, 723, 753)
+
+
+@pytest.mark.parametrize("keys", [{"do": "trip"}, {"do": "cut"}, hijack(0, A)], ids=repr)
+def test_an_order_that_was_moved_hits_in_its_new_rounds_which_are_recorded(keys):
+    event = keys | {"at": 500, "until": 800, "nodes": [A]}
+    lives = life(0, Scheduled(620, 0, 0, 920), obeyed(620, 0)), life(1, obeyed(620, 0))
+    found = derive(*lives, events=[event], injected=[0])
+    assert rounds_of(found) == [(0, 620, 920)]
+    assert found.faults == [Fault(500, 620, A, None, "silence", "order")]
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():

@@ -10,7 +10,7 @@ from test_live_dispatcher import enter, fleet  # noqa: F401
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import news
 from gridsieve.ledger.entries import End, Fence, Release
-from gridsieve.records.observations import Behind, Contact, Isolated, Mishap, OrderPosted
+from gridsieve.records.observations import Behind, Contact, Isolated, Killed, Mishap, OrderPosted
 from gridsieve.records.orders import Injected
 from gridsieve.scenario.model import Event
 from gridsieve.tools.watch.fleet import FleetView
@@ -115,6 +115,20 @@ def test_a_takeover_is_told_and_each_planned_fault_once_by_the_host_that_ran_it(
     told = [Mishap(120, 2, "restart"), Mishap(120, 2, "cut", "isle-1/3", planned=True)]
     assert first.told(Mishap) == third.told(Mishap) == told
     first.progress.note.assert_any_call("round 120: host 2 (h2) takes over isle-1")
+
+
+@pytest.mark.parametrize(("first_round", "told"), [(None, []), (130, [130]), (150, [])])
+def test_a_node_that_was_killed_has_no_crash_until_its_island_restarts(fleet, first_round, told):  # noqa: F811
+    first, second, third = fleet(
+        3, scenarios.loads(scenario(9000, CUT | {"do": "crash"}, islands=2))
+    )
+    second.log(1, 100, Killed(90, "isle-1/3"))
+    second.log(1, first_round or 200)
+    second.log(1, first_round or 200)
+    if first_round:
+        take_over(third, second, first_round)
+        third.log(1, 300)
+    assert [one.round for one in first.told(Mishap) if one.kind == "crash"] == told
 
 
 def test_an_epoch_is_told_only_after_the_one_before_whichever_log_is_read_first(hosts):

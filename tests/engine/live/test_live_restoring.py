@@ -16,7 +16,7 @@ from gridsieve.ledger.entries import Progress
 from gridsieve.ledger.member import Duty
 from gridsieve.ledger.state import Span
 from gridsieve.records import raw, store
-from gridsieve.records.observations import ByKind, Prolonged, Snapshot, Stepped, Stored, StoreFound
+from gridsieve.records.observations import ByKind, Scheduled, Snapshot, Stepped, Stored, StoreFound
 from gridsieve.records.payload import Payload
 from gridsieve.records.saved import pages_of
 from gridsieve.records.segment import Start
@@ -176,12 +176,10 @@ def test_a_nodes_memory_is_that_of_the_last_round_that_counts_and_ends_with_a_cr
     assert held == [{"a": b"14"}, {"a": b"4"}, {}]
 
 
-def test_an_event_that_runs_late_is_handed_on_until_it_is_over(tmp_path):
+def test_the_new_rounds_of_a_late_order_are_handed_on(tmp_path):
     old = Epoch(tmp_path / "old")
-    old.recorder.add(late := Prolonged(0, 3, 0, 30))
-    old.run(2)
-    assert old.taken_over(tmp_path / "new", segment=1).state.prolonged == {3: late}
-    assert old.taken_over(tmp_path / "new", segment=2).state.prolonged == {}
+    old.recorder.add(late := Scheduled(0, 3, 0, 30))
+    assert old.run(2).taken_over(tmp_path / "new").state.scheduled == {3: late}
 
 
 def test_a_store_that_was_only_made_ahead_of_round_0_skips_no_round(tmp_path):

@@ -3,7 +3,7 @@
 from page_rigs import outlook, reach
 
 import gridsieve
-from gridsieve.records.observations import Broken, OrderPosted, Prolonged
+from gridsieve.records.observations import Broken, OrderPosted, Scheduled
 from gridsieve.scenario.model import Event
 from gridsieve.tools.report import fleet
 from gridsieve.tools.summary import count_liars
@@ -64,7 +64,7 @@ def test_an_event_is_told_once_it_has_run_and_in_the_round_in_which_it_did():
     view, trip = started(), Event(at=160, until=170, do="trip", nodes=["j/1"])
     view.take(outlook(reach(0, 900), reach(1, 200), events=[trip]))
     assert view.news("j", "")["items"] == []
-    view.take(outlook(reach(1, 225, OrderPosted(210, 0, 1), Prolonged(210, 0, 1, 220))))
+    view.take(outlook(reach(1, 225, OrderPosted(210, 0, 1), Scheduled(210, 0, 1, 220))))
     news = view.news("j", "")
     assert [(one.round, one.node) for one in news["items"]] == [(210, "j/1")]
     (drawn,) = (one for one in news["island"]["rows"]["events"] if one["cause"] != "down")

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridsieve.records import observations as seen
 from gridsieve.records.observations import SLOW_SYNC_ROUNDS, Mishap, Observation
 from gridsieve.scenario.kinds import KINDS
@@ -31,19 +33,39 @@ class PlannedFaults:
         self._due: dict[str, list[Event]] = defaultdict(list)  # by island; the next is the last
         self._injected: dict[int, dict[int, tuple[int, Event]]] = defaultdict(dict)
         self._told: set[tuple[int, int]] = set()  # of those: the island and the index
+        self._moved: dict[tuple[int, int], seen.Scheduled] = {}  # likewise
+        self._killed: dict[str, dict[str, int]] = defaultdict(dict)  # by island and node: the round
+        self._unsent: dict[str, list[Event]] = defaultdict(list)  # crashes and pauses of those
         for event in scenario.events:
             for name, part in event.by_island().items():
                 insort(self._due[name], part, key=lambda one: -one.at)
 
+    def move(self, moved: seen.Scheduled) -> None:
+        """It is logged before its order is posted."""
+        self._moved[moved.island, moved.event] = moved
+
     def post(self, posted: seen.OrderPosted, event: Event) -> None:
         """Each epoch posts it anew, and may have it in time though the last did not."""
-        part = event.by_island().get(self._names[posted.island])
-        if part is not None and (posted.island, posted.order) not in self._told:
+        part, key = event.by_island().get(self._names[posted.island]), (posted.island, posted.order)
+        if part is not None and key not in self._told:
+            part = self._moved[key].applied_to(part) if key in self._moved else part
             self._injected[posted.island][posted.order] = posted.round, part
+
+    def kill(self, killed: seen.Killed) -> None:
+        """Until its island restarts, no signal can crash or pause that node."""
+        self._killed[killed.node.partition("/")[0]][killed.node] = killed.round
+
+    def restart(self, island: int, first: int, host: int) -> Iterator[Mishap]:
+        """An epoch begins. It carries out what is in force of the signals that were not sent."""
+        self._killed.pop(name := self._names[island], None)
+        for event in self._unsent.pop(name, []):
+            if event.active(first):
+                yield Mishap(first, host, event.do, event.nodes[0], planned=True)
 
     def due(self, island: int, rounds: range, host: int) -> Iterator[Mishap]:
         """Those that have begun before the last of these rounds. Earlier ones are passed over."""
-        planned, injected = self._due[self._names[island]], self._injected[island]
+        name = self._names[island]
+        planned, injected = self._due[name], self._injected[island]
         begun = []
         while planned and planned[-1].at < rounds.stop:
             begun.append((planned[-1].at, planned.pop()))
@@ -53,7 +75,10 @@ class PlannedFaults:
         for round, event in begun:
             if event.do in PLANNED_KINDS and event.at >= rounds.start:
                 for node in dict.fromkeys(event.named):
-                    yield Mishap(round, host, event.do, node, planned=True)
+                    if event.kind.stops and self._killed[name].get(node, NEVER) < round:
+                        self._unsent[name].append(replace(event, nodes=[node]))
+                    else:
+                        yield Mishap(round, host, event.do, node, planned=True)
 
 
 class ObservedFaults:

@@ -25,7 +25,7 @@ from gridsieve.engine.live.shares import TOPIC, Charter, Delivery, Directions, S
 from gridsieve.engine.live.startup import LEAD_S
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import Saved
-from gridsieve.system.rounds import NEVER
+from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 
 _CALL_S = 0.1  # between two calls, unless there is news for the helper
 _NETWORK_LEAD_S = 0.8  # for the time of the start to reach every helper through some loss
@@ -122,7 +122,7 @@ class Crew:
     def untold(self) -> list[int]:
         """The seats that are not known to have every order."""
         helpers = enumerate(self._helpers, 1)
-        return [seat for seat, one in helpers if one.status.orders < len(self.orders)]
+        return [seat for seat, one in helpers if one.status.posted < len(self.orders)]
 
     def follow(self, clock: SharedClock) -> None:
         """Pass on its start and its end."""
@@ -166,10 +166,13 @@ class Crew:
         self._wake()
 
     def _valid_rounds(self, helper: _Helper) -> float:
-        """An order that its workers do not have yet may turn out to have come too late."""
+        """An order that its workers do not have yet may turn out to have come too late.
+
+        The next crew then needs some rounds to join before that event.
+        """
         status = helper.status
         unposted = first_needed(self.orders[status.posted :], self._part, helper.nodes)
-        return min(helper.rounds, status.missed, unposted)
+        return min(helper.rounds, min(status.missed, unposted) - TIMELY_ROUNDS)
 
     def _is_lost(self, helper: _Helper) -> bool:
         return helper.writer in self._host.out_of_reach

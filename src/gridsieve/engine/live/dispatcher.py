@@ -5,23 +5,20 @@ from collections.abc import Callable, Iterator, Mapping
 from threading import RLock
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.orderbook import Entered, OrderBook
 from gridsieve.engine.live.orders import Amendment, Order
 from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
+from gridsieve.engine.live.scheduler import schedulers
 from gridsieve.records import orders
-from gridsieve.records.observations import Observation, OrderPosted, Prolonged
+from gridsieve.records.observations import Observation, OrderPosted
 from gridsieve.records.orders import End, Stop
 from gridsieve.records.saved import IslandState
-from gridsieve.scenario.model import Event, Scenario
-from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
+from gridsieve.scenario.model import Scenario
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
-_NOTICED_ROUNDS = 50  # within which any lie is to be
 
 Forward = Callable[[int, list[Amendment]], None]
 
@@ -64,14 +61,13 @@ class Dispatcher:
         self.expects_events = False  # somebody has asked for its round, to date one
         self.forward: Forward = lambda number, amendments: None  # to the cell's helpers
         self._book, self._lock, self._done, self._add = book, lock, done, add
-        self._states, self._first, self._rounds, self._lead = states, first, scenario.rounds, lead
-        self._names = {number: scenario.islands[number].name for number in done}
+        self._first, self._rounds, self._lead = first, scenario.rounds, lead
+        self._schedulers = schedulers(scenario, states, add, lead // 2)
         self._running: _Running | None = None
         self._reached: int | None = None  # after the last round
         self._taken = 0  # of the book's orders
         self._obeyed = dict.fromkeys(done, 0)
         self._posted: dict[int, int] = {}  # by event: the round from which the workers have it
-        self._prolonging = set[tuple[int, int]]()  # the events and islands that it has moved
         self._least_end = 0  # that lets each event begin
         self._early: list[tuple[int, list[Amendment]]] = []  # for workers that are yet to start
 
@@ -86,8 +82,8 @@ class Dispatcher:
         """The events so far. They may be many, so they are made ready before the clock is set."""
         with self._lock:
             early, self._early = [*self._early, *self._take(self._first)], []
-            for state in self._states.values() if self._first else ():
-                early += self._overdue(state)
+            for scheduler in self._schedulers.values() if self._first else ():
+                early += ((one.number, [one]) for one in scheduler.prolong(self._first))
         for number, amendments in early:
             self.forward(number, amendments)
         return [configs.order(number, amendments) for number, amendments in early]
@@ -175,77 +171,21 @@ class Dispatcher:
         self._log(entered, next_round(group.clock))
 
     def _amendments(self, entered: Entered, soonest: int) -> list[Amendment]:
-        amendments = []
-        for number, event in entered.changes.items():
-            parts = event.by_island()
-            for island in self._names.keys() & entered.islands:
-                if part := parts.get(self._names[island]):
-                    if number == entered.number and part.goes_by_date:
-                        part = self._dated(part, number, island, soonest)
-                    elif number == entered.number and self._is_new(island):
-                        part = self._late(part, number, island, soonest)
-                    amendments.append(Amendment(number, number, part))
-        return amendments
-
-    def _dated(self, event: Event, number: int, island: int, soonest: int) -> Event:
-        """One that comes late is an event of the round in which it came, in later epochs too."""
-        known = self._states[island].prolonged
-        late = known.get(number)
-        if self._is_new(island) or (late and late.round >= soonest):  # that round is void
-            known.pop(number, None)
-            if not event.at < soonest < self._rounds:
-                return event
-            if (until := event.until or NEVER) <= soonest:
-                until = min(soonest + until - event.at, self._rounds)
-            self._add(late := Prolonged(soonest, number, island, until))
-        if late is None:
-            return event
-        self._prolonging.add((number, island))
-        return replace(event, at=late.round, until=event.until and late.until)
-
-    def _late(self, event: Event, number: int, island: int, soonest: int) -> Event:
-        """One that comes when it is over runs for as long as it was to last."""
-        if event.until is None or event.until > soonest:
-            return event
-        return self._prolonged(event, number, island, soonest, soonest + event.until - event.at)
-
-    def _prolonged(self, event: Event, number: int, island: int, soonest: int, until: int) -> Event:
-        until = min(until, self._rounds)
-        if event.do == "hijack":
-            orders = (one for one in self._book.agenda.events if one.do == "reinstate")
-            ends = (one.at for one in orders if one.at > event.at and {*one.nodes} & {*event.nodes})
-            until = min([until, *ends])
-        if until <= max(soonest, event.until or until):
-            return event
-        self._prolonging.add((number, island))
-        self._add(Prolonged(soonest, number, island, until))
-        return replace(event, until=until)
-
-    def _overdue(self, state: IslandState) -> Iterator[tuple[int, list[Amendment]]]:
-        """The events that a takeover has cut short, or that are still running late.
-
-        The workers have each as it was planned too, so this one needs a rank of its own.
-        """
-        island, first = state.number, self._first
-        for number, event in enumerate(self._book.agenda.events):
-            if event.until is None or (number, island) in self._prolonging:
-                continue
-            part, late = event.by_island().get(self._names[island]), state.prolonged.get(number)
-            if part is None:
-                continue
-            owed = _owed(part, late.round if late else part.at, first)
-            if late is not None and late.until > max(first, owed):
-                part = replace(part, until=late.until)
-            else:
-                part = self._prolonged(part, number, island, first, owed)
-            if part.until != event.until:
-                yield number, [Amendment(number, -1 - number, part)]
+        return [
+            amendment
+            for island in self._schedulers.keys() & entered.islands
+            for amendment in self._schedulers[island].take(
+                entered, soonest if self._is_new(island) else None
+            )
+        ]
 
     def _log(self, entered: Entered, soonest: int) -> None:
-        at = entered.event.at
-        start = self._posted[entered.number] = max(at, soonest)
-        for island in self._names.keys() & entered.islands:
-            self._add(OrderPosted(start, entered.number, island))
+        """``soonest`` is past the order's round only if it has run, or if this thread stalled."""
+        number = entered.number
+        for island in self._schedulers.keys() & entered.islands:
+            at = self._schedulers[island].start(entered)
+            self._add(OrderPosted(start := max(at, soonest), number, island))
+            self._posted[number] = max(start, self._posted.get(number, 0))
             self._least_end = max(self._least_end, 1 + (start if self._is_new(island) else at))
 
     def _is_new(self, island: int) -> bool:
@@ -266,12 +206,3 @@ class Dispatcher:
                 clock.set_end(end)
             elif clock.end < self._least_end <= end:
                 clock.put_off_end(self._least_end)
-
-
-def _owed(event: Event, begin: int, first: int) -> int:
-    """Until when it must last in an epoch from ``first`` on. No controller lies while it joins."""
-    assert event.until is not None
-    joined = first + TIMELY_ROUNDS
-    if not (event.kind.attacks and first <= begin < joined):
-        return 0
-    return joined + min(event.until - event.at, _NOTICED_ROUNDS)

@@ -30,7 +30,7 @@ ABSENT_ROUNDS: Final = 100  # without a row, after which a node shows as down
 
 _VERDICT_NOTE: Final = re.compile(rb'\n(\[\d+, \d+, \d+, "verdict".*)')
 _SHOWN: Final = (
-    *(seen.Note, seen.Behind, seen.SlowCode, seen.OrderPosted, seen.Prolonged),
+    *(seen.Note, seen.Behind, seen.SlowCode, seen.OrderPosted, seen.Scheduled),
     *(seen.Killed, seen.Stopped, seen.Continued, seen.Signalled, seen.SlowSync, seen.NoRig),
     *(seen.MonitorGap, seen.MissedBeats, seen.Undelivered),
 )

@@ -124,6 +124,7 @@ class News:
             if self._epochs.get(progress.island) != progress.epoch:
                 self._epochs[progress.island] = progress.epoch
                 self._begin(progress, ledger)
+                yield from self._planned.restart(progress.island, progress.first_round, glance.host)
                 if glance.number > progress.first_segment:
                     self._recall(progress)
                 elif progress.first_round:
@@ -167,6 +168,8 @@ class News:
         yield from faults.among(sighting.seen)
         for one in sighting.seen:
             match one:
+                case seen.Scheduled():
+                    self._planned.move(one)
                 case seen.OrderPosted() if one.round < self._scenario.rounds:
                     self._planned.post(one, self._book.agenda.events[one.order])
                     self._tell_injected(one.order)
@@ -175,6 +178,7 @@ class News:
                 case seen.SlowCode(awaited=False):
                     self._note(f"round {one.round}: {one.words()}")
                 case seen.Killed():
+                    self._planned.kill(one)
                     self._note(f"round {one.round}: {one.node} was killed, and stays down")
                 case seen.Note():
                     self._note(one.text)

@@ -10,7 +10,7 @@ from gridsieve.records.observations import (
     CpuSpent,
     Judged,
     Observation,
-    Prolonged,
+    Scheduled,
     Stored,
 )
 from gridsieve.records.rounding import plant_sizes
@@ -56,8 +56,8 @@ class Recorder:
                     self._stored.append(item)
                 elif isinstance(item, Change):
                     self._states[item.island].expect(item)
-                elif isinstance(item, Prolonged):
-                    self._states[item.island].prolonged[item.event] = item
+                elif isinstance(item, Scheduled):
+                    self._states[item.island].scheduled[item.event] = item
                     self._next.observations.append(item)
                 elif isinstance(item, Judged):
                     self._next.checkpoints.append((item.island, item.round, item.data))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from gridsieve.engine.live.glances import Glance, Outlook
 from gridsieve.records.agenda import Agenda
-from gridsieve.records.observations import ByKind, Marked, OrderPosted, Prolonged
+from gridsieve.records.observations import ByKind, Marked, OrderPosted, Scheduled
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Event
 from gridsieve.tools.archive import ArchivedHit, describe, end_at_restores
@@ -29,7 +29,7 @@ class FleetView:
         self._scenario = scenario
         self._agenda = Agenda(scenario.events)
         self._posted: dict[tuple[int, int], int] = {}  # by injected event and island: its round
-        self._prolonged: dict[tuple[int, int], Prolonged] = {}  # by event and island
+        self._scheduled: dict[tuple[int, int], Scheduled] = {}  # by event and island
         self._items: list[Item] = []  # the feed, the oldest first
         self._arrivals: list[Item] = []  # not yet in it
         self._broken: dict[tuple[str, str], Item] = {}  # by island and promise; they head the feed
@@ -71,8 +71,8 @@ class FleetView:
         for posted in seen[OrderPosted]:
             key = posted.order, posted.island
             self._posted[key] = min(posted.round, self._posted.get(key, posted.round))
-        self._prolonged |= {(one.event, one.island): one for one in seen[Prolonged]}
-        return bool(seen[OrderPosted] or seen[Prolonged])
+        self._scheduled |= {(one.event, one.island): one for one in seen[Scheduled]}
+        return bool(seen[OrderPosted] or seen[Scheduled])
 
     def _take(self, glance: Glance, names: list[str]) -> None:
         self._cells.take(glance)
@@ -191,8 +191,8 @@ class FleetView:
 
     def _as_run(self, index: int, island: int, event: Event) -> Event | None:
         """With the rounds that it has on this island. None if the island has not got it."""
-        if late := self._prolonged.get((index, island)):
-            return replace(event, at=late.round, until=event.until and late.until)
+        if late := self._scheduled.get((index, island)):
+            return late.applied_to(event)
         orders = self._agenda.orders
         if not (count := bisect_right(orders, index)):
             return event
