@@ -211,21 +211,12 @@ def take_over(run, *gaps):
     return run.judge()
 
 
-@pytest.mark.parametrize(
-    ("gaps", "status"),
-    [
-        ([(80, 230), (400, 550)], 0),
-        ([(80, 281)], 3),
-        ([(80, 230), (400, 551)], 3),
-    ],
-)
-def test_each_takeover_may_skip_2_s_and_all_a_tenth_of_the_rounds(tmp_path, gaps, status):
-    assert take_over(calm(tmp_path / "run", rounds=3000), *gaps).exit_code == status
-
-
-@pytest.mark.parametrize(("back", "status"), [(450, 0), (451, 3)])
-def test_in_a_short_run_all_may_skip_2_s(still, back, status):
-    assert take_over(still, (80, 230), (400, back)).exit_code == status
+@pytest.mark.parametrize(("unsafe", "status"), [(1, 3), (100, 1)])
+def test_a_round_that_an_older_release_skipped_leaves_only_a_break_standing(still, unsafe, status):
+    still.set("plant", f"node == 'i/1' and 500 <= round < {500 + unsafe}", voltage=0.9)
+    verdict = take_over(still, (80, 81))
+    assert verdict.exit_code == status
+    assert any("skipped the rounds of i from 80 until 81" in one for one in verdict.inconclusive)
 
 
 @pytest.mark.parametrize(("last", "status"), [(1000, 0), (1400, 0), (1600, 3)])
@@ -236,33 +227,11 @@ def test_takeovers_must_leave_the_controllers_time_to_agree(tmp_path, last, stat
     assert all("left only 0 of its 1800 rounds" in line for line in verdict.inconclusive)
 
 
-@pytest.mark.parametrize(
-    ("brief", "gap", "status"),
-    [
-        (event(300, "load", "i/0", scale=1.1), (290, 320), 0),
-        (event(300, "trip", "i/0", until=350), (340, 360), 0),
-        (event(300, "trip", "i/0", until=350), (290, 349), 0),
-        (event(300, "trip", "i/0", until=350), (290, 350), 3),
-        (event(300, "trip", "i/0", until=301), (301, 301), 0),
-        (event(300, "cut", "i/0", until=301), (301, 301), 0),
-        (event(300, "cut", "i/0", until=350), (290, 320), 0),
-        (event(300, "cut", "i/0", until=350), (290, 350), 3),
-    ],
-)
-def test_an_event_has_run_if_it_is_in_force_before_or_after_a_takeover(
-    tmp_path, brief, gap, status
-):
-    run = calm(tmp_path / "run", brief, expect={"held": ["range"]})
-    verdict = take_over(run, gap)
-    assert bool(verdict.inconclusive) == bool(status)
-    assert all(one.met for one in verdict.gate.expectations) == (not status)
-
-
-@pytest.mark.parametrize(("next_row", "status"), [(320, 3), (321, 0)])
-def test_and_so_has_a_row_of_a_profile(tmp_path, next_row, status):
-    rows = {"rounds": [0, 300, next_row], "values": [1.0, 1.05, 1.0]}
-    run = calm(tmp_path / "run", series=[{"drives": "factor", "nodes": ["i/0"], **rows}])
-    assert take_over(run, (290, 320)).exit_code == status
+@pytest.mark.parametrize("do", ["trip", "cut"])
+def test_an_event_has_run_in_the_last_round_before_a_takeover(tmp_path, do):
+    run = calm(tmp_path / "run", event(300, do, "i/0", until=301), expect={"held": ["range"]})
+    verdict = take_over(run, (301, 301))
+    assert not verdict.inconclusive and all(one.met for one in verdict.gate.expectations)
 
 
 @pytest.mark.parametrize(("breaks", "status"), [([], 3), ([["i", "safe"]], 1)])

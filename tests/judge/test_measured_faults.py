@@ -239,6 +239,30 @@ def test_and_it_must_hold_every_logged_isolation(powerless):
     fails(powerless, "durable", "a restart reloads isolations", also=["caught"])
 
 
+@pytest.fixture
+def resumed(tmp_path):
+    """The rows are those of a crash in rounds 400 and 401, which passes for a resume in 400."""
+    nodes = [f"i/{at}" for at in range(8)]
+    run = calm(tmp_path / "run", event(400, "crash", *nodes, until=402), rounds=450)
+    run.plan(lambda plan: plan.events.clear())
+    run.drop("events", "event == 0")
+    epochs = [{"first_round": a, "until": b, "hosts": ["h"]} for a, b in ((0, 400), (400, 450))]
+    run.info(engine="live", cells=[{"hosts": [0], "islands": ["i"], "epochs": epochs}])
+    run.measure("restart", 399, 402, *nodes, detail="disk=keep")
+    holds(run)
+    return run
+
+
+def test_the_last_round_before_a_resume_is_judged(resumed):
+    resumed.set("rounds", rows("i/1", 399), est_voltage=1.2)
+    assert ("range", "voltage estimate outside the range") in broken(resumed.judge())
+
+
+def test_a_resume_must_find_a_setpoint_that_the_rows_account_for(resumed):
+    resumed.set("rounds", rows("i/1", 402), committed=0.9)
+    assert ("durable", "a restart reloads the setpoint") in broken(resumed.judge())
+
+
 @pytest.mark.parametrize(("ends", "excused"), [(403, True), (640, False), (700, False)])
 def test_a_crash_may_have_wiped_the_disk_in_a_hosts_last_moments(run, ends, excused):
     run.forget(3)

@@ -60,7 +60,7 @@ def test_a_write_that_was_out_may_have_the_value_of_an_older_commit():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an undone write")
-def test_so_may_one_in_rounds_that_the_log_has_lost():
+def test_so_may_one_in_rounds_that_an_older_release_has_skipped():
     limit = 1.175
     memory = Memory(9, 1.02, 1.02, 1.02, 1.02, False, np.array([limit]), np.array([1.02]), 5)
     assert memory.allows(limit)

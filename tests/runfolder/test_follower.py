@@ -186,6 +186,7 @@ def test_a_judge_holds_no_more_after_many_more_rounds(tmp_path):
     for part in frames[:96], frames[96:-16]:
         for frame in part:
             host.take(frame)
+        host.findings.clear()  # no cell enters them here, so they are told again and again
         held.append(bytes_held())
     tracemalloc.stop()
     assert host.judge.judged[1] > 7000

@@ -33,11 +33,14 @@ def test_a_store_is_its_last_checkpoint_with_the_changes_since(tmp_path):
     assert [(one.setpoint, one.notices) for one in found] == [(1.04, []), (1.09, [b"liar"])]
 
 
-@pytest.mark.parametrize(("end", "round"), [(None, 52), ("finished", 40)])
-def test_the_disk_of_a_killed_run_keeps_what_it_has_beyond_its_log(tmp_path, end, round):
-    segments = life(pair(rounds=50), 0, range(50), end=end)
-    with_stores(segments[-1], (0, 0, image(40)))
-    path = put_store(tmp_path, "isle/a", image(52))
+@pytest.mark.parametrize(
+    ("end", "lost", "round"), [(None, 0, 40), ("finished", 0, 40), (None, 1, 82)]
+)
+def test_a_whole_log_has_the_last_word_on_a_store(tmp_path, end, lost, round):
+    segments = life(pair(rounds=75), 0, range(75), end=end)
+    with_stores(segments[0], (0, 0, image(40)))
+    del segments[1 : 1 + lost]
+    path = put_store(tmp_path, "isle/a", image(82))
     gathered(tmp_path, segments)
     assert (path.read_bytes(), manifest.problems(tmp_path)) == (image(round), [])
 

@@ -1,12 +1,12 @@
 """Which copy of a controller's store goes into the run folder.
 
-One that was logged at its island's end is final. Of others the later stands, if it is not damaged,
-and was not written in rounds that another host has run again.
+It is that of the log, as of the last round that counts. If the log is damaged, or of an older
+release, the later copy stands, unless it is damaged or was written in rounds that were run again.
 """
 
 import math
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
@@ -56,11 +56,6 @@ class Disk:
         if self.stores is not None:
             return self.stores.get(node)
         return next(_read(self.folder / _name(node)), None)
-
-    def carried(self, nodes: list[str]) -> "Disk":
-        """With these nodes' stores in it."""
-        stores = {node: data for node in nodes if (data := self.store(node)) is not None}
-        return replace(self, stores=stores)
 
     def has_lost(self, node: str, data: bytes | None) -> bool:
         """Whether a sealed store is gone, or has changed though its controller has not written it.

@@ -170,16 +170,20 @@ class Pass(ABC):
         return hijacks, cuts
 
     def _logged_stores(self) -> Iterator[tuple[int, StreamId, int, bytes]]:
-        """Each with its controller, its stream, and the last round that it is known to cover."""
+        """Each with its controller, its stream, and the last round that it is known to cover.
+
+        What a disk has beyond a whole log was written in rounds that do not count.
+        """
         for (index, stream), (_, rounds, image) in self._images.items():
             yield index, stream, rounds, image
         if any(saved.is_whole for _, _, saved in self._saved):
             state = IslandState(self.number)
             for _, key, saved in sorted(self._saved, key=lambda one: one[:2]):  # noqa: B007
                 state.add(saved)
-            images = state.images()
+            images, is_whole = state.images(), not any(life.gone for life in self._track.lives)
             for index in range(self._island.size):
-                yield index, key.id, self._track.rounds - 1, images.get(index, b"")
+                covered = NEVER if is_whole else self._track.rounds - 1
+                yield index, key.id, covered, images.get(index, b"")
 
     def _choose_stores(self, disks: Sequence[Disk]) -> dict[str, str]:
         """Returns the digests of those that were sealed, and are lost."""

@@ -169,7 +169,9 @@ class Witness:
         logged, hole = 0, None
         for life in self.lives:
             if life.first_round > 0:
-                start = self._after_last_row(node, logged, life.first_round)
+                start = life.first_round - 1  # a fault has at least one round
+                if logged < life.first_round:
+                    start = self._after_last_row(node, logged, life.first_round)
                 own = self._at_start[life.first_round]
                 disks = ["old"] if node in life.old_disks else [one.disk for one in own[DiskFound]]
                 found = [f"disk={disk}" for disk in dict.fromkeys(disks)]

@@ -4,7 +4,7 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -168,6 +168,21 @@ class Case:
         """The controllers that are known to have run on another host than the plant."""
         known = "sample_age" not in self.unrecorded.columns
         return hosts.remote_nodes(self.run, self.island.name) if known else []
+
+    @cached_property
+    def skipped(self) -> list[range]:
+        """The rounds that no epoch ran. Only older releases left any."""
+        pairs = pairwise(self.run.cell_of(self.island.name).epochs)
+        return [rounds for one, later in pairs if (rounds := range(one.until, later.first_round))]
+
+    @cached_property
+    def resumed(self) -> set[int]:
+        """The rounds in which it was resumed or taken over just where it had left off.
+
+        Such a restart is listed as a fault from the round before, though that one has run.
+        """
+        firsts = {one.first_round for one in self.run.cell_of(self.island.name).epochs}
+        return firsts - {0, *(rounds.stop for rounds in self.skipped)}
 
     @cached_property
     def has_screening_programs(self) -> bool:

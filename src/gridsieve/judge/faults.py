@@ -78,6 +78,7 @@ class Faults:
       miscounts                   its word on a breaker may be false
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
+      parting                     the last round before a resume: it ran, and counts as away
       queued                      measured by an older release: it was away, waiting for a core
       unrecorded                  measured: it was dead, or its records are gone
       thinned                     its rows were given up, so it counts as away and plantless
@@ -255,7 +256,9 @@ class Faults:
             self._marks |= {*range(earliest, earliest + margin, QUIET), earliest + margin}
         match fault.kind:
             case "restart":
-                self._add("away", start, until, node)
+                has_run = start + 1 in self._case.resumed
+                self._add("parting", start, start + has_run, node)
+                self._add("away", start + has_run, until, node)
                 self._add("unrecorded", start, until, node)
                 lost = lost_disk(fault.detail) or self._may_have_been_wiped(fault)
                 self.restarts.append(Restart(until, node, not lost))

@@ -5,7 +5,7 @@ the scenario ran, so they must be few, and must not have taken an event with the
 """
 
 from collections.abc import Collection, Iterator
-from itertools import islice, pairwise
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -18,20 +18,19 @@ from gridsieve.judge.verdict import Liar
 from gridsieve.records.faults import lost_disk
 from gridsieve.scenario.model import Event
 
-_MOST_AWAY_S = 2.0  # of the grid's time, in each takeover, and in all other outages together
-_MOST_SKIPPED = 0.1  # of an island's rounds, once all its takeovers together pass those 2 s
-_LEAST_SETTLED = 0.1  # likewise: what they must leave of rounds in which agreement is due,
+_MOST_AWAY_S = 2.0  # of the grid's time, in all outages together
+_LEAST_SETTLED = 0.1  # what takeovers must leave of the rounds in which agreement is due,
 _MOST_SETTLING = 5 * QUIET  # once they have taken so many
 _NEVER_RAN = "was not simulated, because of a measured fault"
 
 
 class _Outage(NamedTuple):
     rounds: range
-    is_takeover: bool  # the next epoch then has all that is still in force
+    is_start: bool  # of an epoch, whose processes take up all that is still in force
 
     def took(self, start: int, until: int) -> bool:
         """Whether an event or a profile's row that moves the grid was not run in full."""
-        if self.is_takeover:
+        if self.is_start:
             return start in self.rounds and until <= self.rounds.stop
         return start in self.rounds or until in self.rounds
 
@@ -46,17 +45,11 @@ def _spells(setting: Setting, nodes: Array) -> list[range]:
 
 
 def _outages(setting: Setting, nodes: Array) -> list[_Outage]:
-    """A restart is listed with at least one round. If a takeover skipped none, that one ran."""
-    case, found = setting.case, []
-    epochs = case.run.cell_of(case.island.name).epochs
-    ends = {later.first_round: one.until for one, later in reversed([*pairwise(epochs)])}
+    found = []
     for spell in _spells(setting, nodes):
-        first = min((at for at in ends if spell.start < at <= spell.stop), default=None)
-        if first is None or spell.start < min(ends[first], first - 1):
-            found.append(_Outage(spell, False))
-        elif rounds := range(max(spell.start, ends[first]), spell.stop):
-            seconds = len(rounds) * case.settings.round_ms / 1000
-            found.append(_Outage(rounds, seconds <= _MOST_AWAY_S))
+        is_start = spell.start + 1 in setting.case.resumed
+        if rounds := spell[1:] if is_start else spell:
+            found.append(_Outage(rounds, is_start))
     return found
 
 
@@ -100,6 +93,7 @@ def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:
     end = _due_until(setting)
     found = _of_a_rig(setting) if setting.case.settings.rig else _of_a_host(setting, end)
     found += _of_restarts(setting, end)
+    found += islice(_skipped_rounds(setting), 1)
     found += islice(_unsimulated_events(setting, liars, end), 1)
     found += islice(_lost_isolations(setting, liars), 1)
     if (row := unrun_row(setting)) is not None and row < end:
@@ -131,9 +125,7 @@ def _of_a_host(setting: Setting, end: int) -> list[str]:
     case = setting.case
     outages = [one for one in _outages(setting, setting.timeline.away) if one.rounds.start < end]
     away, round_s = sum(len(one.rounds) for one in outages), case.settings.round_ms / 1000
-    others = sum(len(one.rounds) for one in outages if not one.is_takeover)
-    is_brief = away * round_s <= _MOST_AWAY_S or away <= _MOST_SKIPPED * end
-    if is_brief and others * round_s <= _MOST_AWAY_S and away <= max(end - away, QUIET):
+    if away * round_s <= _MOST_AWAY_S and away <= max(end - away, QUIET):
         return []
     return [
         f"{case.island.name} was away for {away * round_s:g} s of the grid's time, so its scenario "
@@ -153,6 +145,12 @@ def _of_restarts(setting: Setting, end: int) -> list[str]:
         f"{name} was taken over or resumed {len(epochs) - 1} times, which left only {settled} of "
         f"its {end} rounds in which its controllers had had time to agree"
     ]
+
+
+def _skipped_rounds(setting: Setting) -> Iterator[str]:
+    for rounds in setting.case.skipped:
+        name, span = setting.case.island.name, f"from {rounds.start} until {rounds.stop}"
+        yield f"a resume skipped the rounds of {name} {span}, so a promise may have broken unseen"
 
 
 def _lost_isolations(setting: Setting, liars: Collection[Liar]) -> Iterator[str]:

@@ -71,6 +71,8 @@ class Recorded:
         self.sample_age = own.get("sample_age", np.broadcast_to(0, self.status.shape))
         # Under a measured fault a node counts as paused, whatever it recorded.
         self.active = self.present & ~setting.timeline.away[self.stretch]
+        # What it did in its last round before a resume binds it too, though that ends its run.
+        self.answerable = self.present & ~setting.timeline.hindered[self.stretch]
 
         plant = self._lay_out(tables["plant"], "node", size, mark="node")
         self.plant_present, self.followed = plant["present"], plant["setpoint"]

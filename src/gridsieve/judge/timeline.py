@@ -56,7 +56,8 @@ class Timeline(Stretches):
         self.unconfined = self._any("unconfined", graph.size)
         borrows = (self.unconfined & ~dormant).any(axis=1, keepdims=True)
         self.harmless = self.healthy | dormant & (self.honest | ~borrows)
-        self.away = self._any("away", graph.size)
+        self.hindered = self._any("away", graph.size)
+        self.away = self.hindered | self._any("parting", graph.size)
         self.running = ~self.stopped & ~self.away
         self.queued = self._any("queued", graph.size)
         self.unrecorded = self._any("unrecorded", graph.size)

@@ -35,7 +35,7 @@ class Memory(NamedTuple):
     committed: float = math.nan
     low: float = math.nan
     high: float = math.nan
-    final: bool = False  # whether the run ended, or an event stopped the node, right after that row
+    final: bool = False  # whether an end, an event or a resume stopped it right after that row
     earlier: Array = np.empty(0)  # what it had committed in the rounds before that row
     # A write that is out holds a setpoint from since the last one ended, however long ago.
     pending: Array = np.empty(0)
@@ -154,7 +154,7 @@ class CommitCheck(Progressing):
         self._scorecard.sweep(chunk, "what is committed was the setpoint", foreign, describe)
 
     def _joining(self, chunk: Chunk) -> None:
-        joining = chunk.honest & chunk.active & (chunk.status == JOINING)
+        joining = chunk.honest & chunk.answerable & (chunk.status == JOINING)
         if not joining.any():
             return
 
@@ -219,6 +219,7 @@ class CommitCheck(Progressing):
         low, high = np.fmin.reduce(recent), np.fmax.reduce(recent)
         round, timeline = chunk.first + last, self._setting.timeline
         final = bool(timeline.stopped[timeline.at(round + 1), node])
+        final |= round + 1 in self._setting.case.resumed
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
         earlier, older = chunk.committed[:last, node], self.memories[node]
         other = np.flatnonzero(np.abs(earlier - committed) > 0)

@@ -42,7 +42,7 @@ class Hold(Check):
         def describe_late(row: int, node: int) -> tuple[str, str]:
             return self.names[node], f"it is ok {alone[row, node]} rounds after its last neighbor"
 
-        cut_off = chunk.honest & chunk.active & ((alone >= NOTICE) | (chunk.status == DEGRADED))
+        cut_off = chunk.honest & chunk.answerable & ((alone >= NOTICE) | (chunk.status == DEGRADED))
         waiting = chunk.honest & (chunk.status == OK) & (alone > 0)
         self.scorecard.gauge(
             chunk,

@@ -173,7 +173,7 @@ class Range(Check):
         self._news = _news(self.setting)
 
     def see(self, chunk: Chunk) -> None:
-        bound = chunk.healthy & chunk.active
+        bound = chunk.healthy & chunk.answerable
         bound &= ~windows.lately(self.timeline.thinned[chunk.stretch], WINDOW)[:, None]
         settled = bound & ~self.timeline.mending[chunk.stretch]
         voltages = _of_healthy(chunk, chunk.sensed_voltage)
