@@ -287,7 +287,7 @@ class _Reader:
         run = IslandRun(
             cell=paces.as_run(cell, cell.paces, seen, track.rounds, self._scenario.round_ms),
             end=None if end == "released" else end,
-            is_whole=end is not None and not any(one.holes for one in lives),
+            is_whole=end is not None and not any(one.gone for one in lives),
             segments=track.segments,
             cpu_seconds=[(one.id, one.cpu_seconds) for one in lives],
             failures=[failure for stream in streams for failure in stream.failures],

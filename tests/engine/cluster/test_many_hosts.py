@@ -116,7 +116,7 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     for command in commands:
         command.ends(0)
 
-    first, observer, witness = commands[0], f"isle-0/{victim}", f"isle-0/{1 - victim}"
+    first, observer = commands[0], f"isle-0/{victim}"
     (restart,) = first.faults("restart", node=observer)
     assert killed - 50 <= restart["round"] <= killed + 1  # all but a second was confirmed
     assert first.promise("durable") == "held"
@@ -127,14 +127,10 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     assert first.rows("rounds", node=observer)[-1]["status"] == "ok"
     plant = {row["round"]: row for row in first.rows("plant", node=observer)}
     gap = set(range(restart["round"], restart["until"]))
-    if victim == 0:  # it ran the plant, whose time has stood still
-        assert len(gap) <= 50 and plant.keys() | gap == {*range(first.manifest["rounds_run"])}
-        before = plant[max(round for round in plant if round < restart["round"])]
-        step = abs(plant[restart["round"]]["setpoint"] - before["setpoint"])
-        assert step < abs(before["setpoint"] - 1) / 20  # it goes on as in any round
-    else:
-        assert plant.keys() == {*range(first.manifest["rounds_run"])}
-        assert len(gap - first.rounds_of(witness)) <= max(1, len(gap) / 2)
+    assert len(gap) <= 50 and plant.keys() == {*range(first.manifest["rounds_run"])}
+    before = plant[restart["round"]]
+    step = abs(plant[restart["round"] + 1]["setpoint"] - before["setpoint"])
+    assert step < abs(before["setpoint"] - 1) / 20  # it goes on as in any round
 
 
 SLOW_KEYRING = """
@@ -188,25 +184,24 @@ def test_hosts_stay_while_host_0_fetches_long_logs(part, write, patched):
 
 
 @pytest.mark.parametrize("count", [2, 3])
-def test_a_host_that_never_comes_back_is_lost_and_leaves_its_hijack_untested(part, write, count):
-    write(scenario(260, hijack(220, "isle-0/1")))
+def test_the_hijack_of_a_host_that_never_comes_back_waits_for_a_new_crew(part, write, count):
+    write(scenario(300, hijack(220, "isle-0/1")))
     commands = [part(index, count, *SPREAD, "--wait", 9) for index in range(count)]
     first = commands[0]
     first.reach(60)
     killed = commands[1].kill(first)
     shutil.rmtree(commands[1].out)
-    first.ends(3)
+    first.ends(3 if count == 2 else 0)
     assert "host 1 (127.0.0.2)" in first.text
     if count == 2:  # the survivor cannot know that the other is dead
         assert "gridsieve gather" in first.text and not (first.out / "summary.json").exists()
         first = first.settled()
-    (lost,) = first.faults("lost", node="isle-0/1")
-    assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
-    assert first.summary["status"] == "inconclusive" and not first.rows("events")
-    assert max(first.rounds_of("isle-0/0")) == 259
-    reasons = "\n".join(first.reasons)
-    assert "isle-0/1: event 0 (hijack at round 220) was not simulated" in reasons
-    assert "event 0 (hijack of isle-0/1) never" in reasons
+        assert first.summary["status"] == "inconclusive" and not first.rows("events")
+        assert killed - 50 <= first.manifest["rounds_run"] <= killed + 1
+    else:
+        (restart,) = first.faults("restart", node="isle-0/1")
+        assert killed - 50 <= restart["round"] <= killed + 1
+        assert {subject for _, subject in first.isolations()} == {"isle-0/1"}
 
 
 def test_two_hosts_go_on_after_both_have_ended_and_either_disk_has_the_run(part, write, start):
