@@ -261,7 +261,6 @@ def slowly(self, order):
 ProcessGroup.post = slowly
 """
 TRIP = {"do": "trip", "for": 15}
-SHORTER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end is fixed first")
 
 
 @pytest.mark.parametrize(
@@ -269,7 +268,7 @@ SHORTER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end 
     [
         pytest.param(TRIP, IN_ONE_ROUND, id="trip"),
         pytest.param({"do": "limit", "max_kw": 0.1, "for": 15}, IN_ONE_ROUND, id="limit"),
-        pytest.param(TRIP, ROUNDS_PASS, id="posted slowly", marks=SHORTER),
+        pytest.param(TRIP, ROUNDS_PASS, id="posted slowly"),
     ],
 )
 def test_one_that_comes_when_it_is_over_is_judged_in_the_rounds_in_which_it_ran(
