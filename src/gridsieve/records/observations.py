@@ -188,7 +188,7 @@ class Behind(Seen, frozen=True):
 
 
 class Turn(Lasting, frozen=True):
-    """A host that rejoins starts its controllers one after another."""
+    """Up to format 5, a host that rejoined started its controllers one after another."""
 
     node: str
 

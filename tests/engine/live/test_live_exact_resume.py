@@ -1,5 +1,6 @@
 """A resume restarts the controllers, and changes nothing else."""
 
+import os
 import signal
 from pathlib import Path
 
@@ -70,3 +71,15 @@ def test_the_plants_the_attacks_and_the_cut_out_go_on_as_if_nothing_had_happened
     assert 200 < liar["rounds_to_disconnection"] < 240
     again = api.replay(run.out, tmp_path / "again", trust_code=True, report=False)
     assert again.verdict.replay.identical
+
+
+def test_in_strict_time_too_the_controllers_go_on_in_the_same_round_as_their_plant(tmp_path):
+    (tmp_path / "scenario.toml").write_text(scenario(60, islands=2))
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])  # they once started in turns, by their number on a core
+    try:
+        take_away(tmp_path, 5, signal.SIGTERM, "--slowdown", 5)
+        (run := start(tmp_path, "--slowdown", 5)).ends(0, 3)
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert len({fault["until"] for fault in run.faults("restart")}) == 1

@@ -142,7 +142,6 @@ class Cell(PartThread):
         checkpoint = self._send(recorder.cut(first)[0], "running")
         self._until(lambda: self._seat.synced > checkpoint, self._check_start)
 
-        recorder.add(*configs.turns(first))
         start.mark, start.slowdown = self._seat.mark(), startup.slowdown
         start.started_unix = startup.set_clock(crew.lead_s)
         recorder.begin(start)

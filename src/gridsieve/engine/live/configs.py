@@ -13,7 +13,6 @@ from gridsieve.commission import keying
 from gridsieve.engine.live.layout import (
     Placement,
     PlantProcess,
-    rejoining_delays,
 )
 from gridsieve.engine.live.local_losses import LocalLosses
 from gridsieve.engine.live.orders import Amendment, Order
@@ -29,12 +28,10 @@ from gridsieve.engine.node.kept_plant import LeftOff
 from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
-from gridsieve.records.observations import Turn
 from gridsieve.records.saved import IslandState
 from gridsieve.records.segment import PLANT
 from gridsieve.runfolder import key_seed
 from gridsieve.scenario.model import Event, Scenario
-from gridsieve.system import cgroups
 
 Config = ControllerConfig | PlantConfig | MonitorConfig
 
@@ -52,10 +49,7 @@ class Configs:
         self._islands = part.split.scenarios
         self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
-        count = len(self._controllers)
         self._holds = self._make_holds() if part.waits else {}
-        in_turns = earlier is not None and not part.waits
-        self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
         self.key_seed, warm_up = part.key(key_seed.PURPOSE), part.key("warm-up keys")
         events = part.split.event_numbers
@@ -68,11 +62,6 @@ class Configs:
             number: keying.keys(warm_up, replace(part.scenario.islands[number], name=""))
             for number in here
         }
-
-    def turns(self, first: int) -> list[Turn]:
-        """Of the controllers that start after the cell's first round."""
-        delays = zip(self._part.own_nodes(), self.delays, strict=True)
-        return [Turn(first, first + delay, node) for node, delay in delays if delay]
 
     def public_keys(self) -> PublicKeys:
         """Of the cell's islands."""
@@ -172,7 +161,6 @@ class Configs:
             hold=self._holds[one.plant].number if self._holds else None,
             phase=self._layout.plants[one.plant].phase,
             core=self.cores[one.worker] if self.cores else None,
-            delay_rounds=self.delays[one.worker],
             lines=self._lines(one),
             addresses=[self._address(other.host, other.worker) for other in neighbors],
             far_ends=[

@@ -102,7 +102,6 @@ class Share(PartThread):
         self._is_ready = True
         self._until(lambda: self._starts_at < math.inf)
 
-        recorder.add(*configs.turns(first))
         startup.set_clock(self._starts_at - time.monotonic())
         self._obey(configs, group)
         if (late := startup.start()) > first:

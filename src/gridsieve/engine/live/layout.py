@@ -5,15 +5,12 @@ so that every core is busy all the time instead of all cores at once. Each host 
 same layout. Its workers are numbered: controllers, plant processes, the monitor.
 """
 
-import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 PLANT_PROCESS_SIZE = 64  # controllers; an island that is larger has a process to itself
 LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
-REJOINING_ROUNDS = 6  # between two controllers' starts on one core
-LONGEST_REJOINING_ROUNDS = 100  # a host with more controllers to a core has longer rounds
 
 
 class Placement(NamedTuple):
@@ -92,16 +89,6 @@ class Layout:
 
     def served_by(self, plant: PlantProcess) -> list[Placement]:
         return [one for island in plant.islands for one in self.controllers[island]]
-
-
-def rejoining_delays(controllers: int, cores: float) -> list[int]:
-    """By worker number: how many rounds after its host each controller is to rejoin.
-
-    Catching up takes a controller about a whole round of a core. If all began at once, on a host
-    that is already loaded, some would wait for longer than a gap may last.
-    """
-    rounds = min(REJOINING_ROUNDS * math.floor(controllers / cores), LONGEST_REJOINING_ROUNDS)
-    return [worker * rounds // controllers for worker in range(controllers)]
 
 
 def _plant_processes(sizes: Mapping[int, int]) -> list[PlantProcess]:
