@@ -178,6 +178,8 @@ def run(
     if stop is None and machines is not None and is_guest and not verdicts.stood_in:
         if page is not None and verdicts.conclusion is not None:
             page.end(verdicts.conclusion.verdict)
+        if verdicts.is_unsaved and verdicts.conclusion is not None:
+            return _unsaved(verdicts.conclusion.verdict, out, host_options, fed)
         words = f"Host {machines.here} has done its part. Host 0 or its stand-in gives the verdict."
         return Answer({"host_index": machines.here, "exit_code": 0}, words)
     answer = judged(out, workers, report, verdicts.on(out), early.shown)
@@ -363,6 +365,16 @@ def _absent(folder: Path) -> list[str]:
     if given["index"] is not None:
         lines.append("Give it on the other hosts too, with their --host-index and --no-tables.")
     return lines
+
+
+def _unsaved(
+    given: "Verdict", out: Path, host_options: dict[str, Any], fed: feeds.Feeds | None
+) -> Answer:
+    if fed is not None:
+        fed.end(given)
+    gather = terminal.command_line("gather", out, options=hosts.for_gather(host_options))
+    closing = f"Another command holds the folder. Once that has ended, finish it with: {gather}"
+    return Answer(given, verdict.describe(given, out, closing), given.exit_code)
 
 
 def _can_go_on(folder: Path) -> bool:

@@ -27,6 +27,7 @@ class Verdicts:
     conclusion: Conclusion | None = None
     sealed: bool = False  # the folder was finished from that conclusion
     stood_in: Path | None = None  # the run folder, if this host has taken the place of host 0
+    is_unsaved: bool = False  # it was to stand in, and another command holds that folder
 
     def on(self, folder: Path) -> Verdict | None:
         """The verdict that the hosts gave, if it is the one on the finished folder."""

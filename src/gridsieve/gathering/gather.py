@@ -160,7 +160,8 @@ def _make(
     info = summed_up(course.info, results)
     info.unread = quorum.unread(found.folders, found.ledger, scenario)
     shared.write(draft, scenario, course.scenario, info, results, records)
-    if drafts.holds_less(draft, {*altered, *course.published.digests}, course):
+    overrules = info.complete and before is not None and not (before.complete or found.old)
+    if not overrules and drafts.holds_less(draft, {*altered, *course.published.digests}, course):
         return None
     return info, lost, course.published.digests
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from gridsieve import judge
 from gridsieve.engine.cluster import collecting, parts
+from gridsieve.engine.cluster.holdings import Holdings
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
@@ -99,7 +100,12 @@ def _holding(out: Path, hosts: Hosts, secret: bytes | None) -> Iterator[Path]:
 
 def _is_void(seat: Seat | None, error: BaseException) -> bool:
     """A first start that is refused, or never gets into its run, can simply be given again."""
-    return seat is None or not seat.has_joined or (seat.is_void and isinstance(error, InputError))
+    if seat is None:
+        return True
+    if isinstance(error, InputError):
+        return not seat.has_joined or seat.is_void
+    with closing(Holdings(seat.folder)) as disk:  # the run's first entry may rest on its vote
+        return not (seat.has_joined or disk.has_voted())
 
 
 def _secret(folder: Path, hosts: Hosts, resume: bool, is_new: bool) -> bytes:
@@ -123,7 +129,9 @@ def _secret(folder: Path, hosts: Hosts, resume: bool, is_new: bool) -> bytes:
 def _tend(seat: Seat, remotes: Remotes) -> None:
     remotes.may_run_on = seat.has_begun and not seat.has_verdict
     if not (seat.has_verdict and seat.has_joined):
-        remotes.tend(is_calling_roll=seat.is_calling_roll)
+        names = dict(enumerate(name.rpartition("@")[2] for name in seat.names))
+        replaced = {one.index for one in seat.ledger.live() if one.name != names.get(one.index)}
+        remotes.tend(is_calling_roll=seat.is_calling_roll, replaced=replaced)
 
 
 def _see_off(seat: Seat, remotes: Remotes) -> None:
@@ -156,7 +164,7 @@ def _stand_in(
 ) -> None:
     """On a shared file system, host 0 may still hold the run folder, or have finished it.
 
-    If that has no summary yet, whoever has stood in saves it.
+    Then this host only gives the verdict, and saves it if a finished folder has none yet.
     """
     assert verdicts.conclusion is not None
     with ExitStack() as exits:
@@ -164,6 +172,7 @@ def _stand_in(
             folders.make(seat.out)
             exits.enter_context(folders.running(seat.out))
         except InputError:
+            verdicts.is_unsaved = True
             return
         if not resuming.is_finished(seat.out, seat.hosts):
             verdicts.stood_in = seat.out

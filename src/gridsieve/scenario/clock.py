@@ -38,8 +38,13 @@ def _is_time(value: object) -> bool:
     return isinstance(value, time) or (isinstance(value, str) and ":" in value)
 
 
-def in_rounds(table: Mapping[str, Any], clock: Clock | None, place: Place) -> dict[str, Any]:
-    """An event's table, in which each time has become the next round that shows it."""
+def in_rounds(
+    table: Mapping[str, Any], clock: Clock | None, counts_on: bool, place: Place
+) -> dict[str, Any]:
+    """An event's table, in which each time has become the next round that shows it.
+
+    Each 24 hours more are a day later, unless a profile ``counts_on`` past midnight itself.
+    """
     found = dict(table)
     for key in timed_keys(table):
         if (parts := _TIME.fullmatch(str(table[key]))) is None:
@@ -50,7 +55,11 @@ def in_rounds(table: Mapping[str, Any], clock: Clock | None, place: Place) -> di
                 "start and compress, and whose clocks do not change in the run; or give a round"
             )
         hours, minutes, seconds = map(int, parts.groups("0"))
+        is_midnight = (hours, minutes, seconds) == (24, 0, 0)
+        days, hours = (0, hours) if counts_on or is_midnight else divmod(hours, 24)
         since_s = 3600 * hours + 60 * minutes + seconds - clock.start_s
+        if days:
+            since_s = since_s % _DAY_S + days * _DAY_S
         begins = found.get("at") if key == "until" else None
         earliest = begins + 1 if isinstance(begins, int) else 0
         if (early_s := (earliest - 0.5) * clock.round_s - since_s) > 0:

@@ -14,19 +14,25 @@ _NOTICES = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2}
 def taking_notice() -> Iterator[Callable[[], bool]]:
     """Yields whether a scheduler has said that it is taking this machine away.
 
-    It signals every process of a job. The signals are blocked, which all children inherit, so
-    that those go on until they are ended in good order. An older thread may still take one.
+    A closed terminal says the same of this command, unless SIGHUP is ignored, as under nohup.
+    A scheduler signals every process of a job. The signals are blocked, which all children inherit,
+    so that those go on until they are ended in good order. An older thread may still take one.
     """
     taken: list[int] = []
-    before = {n: signal.signal(n, lambda number, _: taken.append(number)) for n in _NOTICES}
+    notices = {*_NOTICES, *_hang_ups()}
+    before = {n: signal.signal(n, lambda number, _: taken.append(number)) for n in notices}
     before[signal.SIGINT] = signal.signal(signal.SIGINT, signal.default_int_handler)
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _NOTICES)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, notices)
     try:
-        yield lambda: bool(taken or signal.sigpending() & _NOTICES)
+        yield lambda: bool(taken or signal.sigpending() & notices)
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         for number, handler in before.items():
             signal.signal(number, handler)
+
+
+def _hang_ups() -> list[signal.Signals]:
+    return [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
 
 
 def interrupt() -> None:
@@ -39,9 +45,10 @@ class Interrupts:
     """While it is ``listening``, Ctrl-C, SIGTERM and SIGHUP only set a flag."""
 
     def __init__(self, has_notice: Callable[[], bool] | None = None) -> None:
-        """``has_notice`` comes from ``taking_notice``, which then has SIGTERM to itself."""
+        """``has_notice`` comes from ``taking_notice``, which then has all but Ctrl-C."""
         self.has_notice = has_notice or bool
-        self._numbers = [signal.SIGINT] if has_notice else [signal.SIGINT, signal.SIGTERM]
+        others = [] if has_notice else [signal.SIGTERM, *_hang_ups()]
+        self._numbers = [signal.SIGINT, *others]
         self.signalled_at: float | None = None
         self.is_repeated = False
         self._raising = False
@@ -60,11 +67,8 @@ class Interrupts:
                 self._raising = False
                 raise KeyboardInterrupt
 
-        numbers = self._numbers.copy()
-        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
-            numbers.append(signal.SIGHUP)
         main = threading.current_thread() is threading.main_thread()
-        before = {number: signal.signal(number, interrupt) for number in numbers if main}
+        before = {number: signal.signal(number, interrupt) for number in self._numbers if main}
         try:
             yield
         finally:

@@ -128,7 +128,7 @@ if pathlib.Path("kill").exists():
         "startup.Startup.set_clock",
         "recorder.Recorder.close",
         "judging.LocalJudge.outcomes",
-        "concluding.conclude",
+        "concluding.Concluder.conclude",
         "live.gather",
     ],
 )

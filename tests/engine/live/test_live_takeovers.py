@@ -206,7 +206,7 @@ def or_die(function):
     "code",
     [
         DIES.format("given[0]._first", step="startup.Startup.set_clock"),
-        DIES.format(True, step="concluding.conclude"),
+        DIES.format(True, step="concluding.Concluder.conclude"),
     ],
     ids=["as it takes over", "as it gives the verdict"],
 )

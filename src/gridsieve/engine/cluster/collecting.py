@@ -113,7 +113,8 @@ def in_folders(places: Sequence[Path], note: Note) -> Iterator[Found | None]:
             note(f"{flaw.filename} cannot be read, and is left out: {flaw.strerror}")
         store = Salvage([partial(disk.peek, ledger.start.author) for disk in disks])
         loop = exits.enter_context(closing(Loop()))
-        yield Found.read(loop, store, ledger, [one.disk for one in disks])
+        at_rest = (one.disk for one in disks if not one.is_in_use())  # the others may yet vote
+        yield Found.read(loop, store, ledger, [*at_rest])
 
 
 @contextmanager

@@ -14,10 +14,11 @@ from gridsieve.ledger.folder import FolderSpool
 from gridsieve.ledger.hosts import run_of
 from gridsieve.ledger.registers import Register
 from gridsieve.ledger.salvage import Held, held
-from gridsieve.ledger.store import Name
+from gridsieve.ledger.store import LEDGER, Name
 from gridsieve.records.mirror import read_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.runfolder import names
+from gridsieve.system import folders
 
 SPOOL, REGISTERS = Path(FOLDER, names.SPOOL), Path(FOLDER, names.REGISTERS)  # in a host's folder
 RUN, DISK, PEEK, FILES, FILE = "run", "disk", "peek", "files", "file"  # topics
@@ -46,13 +47,25 @@ class Holdings:
         if self._disk is not None:
             self._disk.close()
 
+    def is_in_use(self) -> bool:
+        return self._disk is not None and folders.is_running(self._folder)
+
+    def has_voted(self) -> bool:
+        """For a run's first entry."""
+        if self._disk is None:
+            return False
+        return asyncio.run(self._register("", Name(LEDGER, 0))).value is not None
+
     async def peek(self, run: str, name: Name) -> Held | None:
         """``run`` is the author of entry 0. It may be empty for that entry itself."""
-        register = Register()
+        register = await self._register(run, name)
+        return held(name, register, None if register.chosen else await self._spool.get(name))
+
+    async def _register(self, run: str, name: Name) -> Register:
         with suppress(OSError):
             if self._disk is not None:
-                register = await self._disk.update(run_of(name, run), name, lambda same: same)
-        return held(name, register, None if register.chosen else await self._spool.get(name))
+                return await self._disk.update(run_of(name, run), name, lambda same: same)
+        return Register()
 
     def handlers(self) -> dict[str, Handler]:
         async def tell_run(_: bytes) -> bytes:

@@ -70,7 +70,9 @@ class Loop:
             return self._start(work)
 
     def run(self, work: Work[Result]) -> Result:
-        job = self.start(work)
+        return self.wait(self.start(work))
+
+    def wait(self, job: Job[Result]) -> Result:
         while not job.is_done(_PROMPT_S):
             if self.is_overdue():
                 job.close()

@@ -5,16 +5,20 @@ One that cannot reach it goes by the word of its neighbors on the ring.
 """
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec import Struct, msgpack
 
 from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import each
+from gridsieve.ledger.detached import detached
 from gridsieve.ledger.state import KEEPERS, Ledger
 from gridsieve.ledger.transport import Call
+from gridsieve.system import folders
 
 _VERDICT, _DISMISSAL, _HEARS = "verdict", "dismissal", "hears"
 NEEDED = "needed"  # the topic by which a host that has left asks whether its disk may go
@@ -30,7 +34,12 @@ class Need(Struct):
 
 class Parting:
     def __init__(
-        self, hosts: Hosts, contacts: Contacts, ledger: Ledger, read: Callable[[], Awaitable[None]]
+        self,
+        hosts: Hosts,
+        folder: Path,
+        contacts: Contacts,
+        ledger: Ledger,
+        read: Callable[[], Awaitable[None]],
     ) -> None:
         self._hosts, self._contacts, self._ledger, self._read = hosts, contacts, ledger, read
         self.dismissed_by: int | None = None  # the host that has made the folder
@@ -39,7 +48,9 @@ class Parting:
         self._dismissed = asyncio.Event()
         self._heard: int | None = None  # the host that it stands by for, if that has just answered
         contacts.handlers |= {_VERDICT: self._hear_verdict, _DISMISSAL: self._hear_dismissal}
-        contacts.handlers[_HEARS] = self._tell_heard
+        contacts.handlers |= {_HEARS: self._tell_heard, PING: self._prove_able}
+        self._folder = folder
+        self._look: asyncio.Future[None] | None = None
 
     async def hand_over(self) -> None:
         """Go on voting until others have taken this host's votes, and have copies of its logs."""
@@ -124,6 +135,13 @@ class Parting:
 
         await each(sorted(hosts), tell)
 
+    async def _prove_able(self, _: bytes) -> bytes:
+        """Nobody stands by for a host whose disk hangs. One look at it is under way at most."""
+        if self._look is None or self._look.done():
+            self._look = asyncio.ensure_future(detached(_touch, self._folder))
+        await asyncio.shield(self._look)
+        return b""
+
     async def _tell_heard(self, senior: bytes) -> bytes:
         return YES if self._heard == msgpack.decode(senior) else NO
 
@@ -138,3 +156,8 @@ class Parting:
             self.dismissed_by = sender
             self._dismissed.set()
         return b""
+
+
+def _touch(folder: Path) -> None:
+    os.utime(folder)
+    folders.sync_path(folder)

@@ -102,7 +102,7 @@ class Seat:
         self.contacts = Contacts(hosts, secret, self._ledger)
         self.serve(AT_WORK, lambda _: YES if self.has_joined and not self.member.trouble else NO)
         self.contacts.handlers |= {NEEDED: self._tell_need, _RUNNING: self._tell_running}
-        self._parting = Parting(hosts, self.contacts, self._ledger, self._read)
+        self._parting = Parting(hosts, self.folder, self.contacts, self._ledger, self._read)
         self._listening, self._keeping = AsyncExitStack(), AsyncExitStack()
         self._joining: Joining | None = None
         self._running: Job[None] | None = None

@@ -14,7 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -161,14 +161,15 @@ class Remotes:
             config.environment = {k: v for k, v in os.environ.items() if k.startswith("AWS_")}
         return pickle.dumps(config)
 
-    def tend(self, *, is_calling_roll: bool) -> None:
+    def tend(self, *, is_calling_roll: bool, replaced: Container[int] = ()) -> None:
         """A part that fails is started again, unless the run has yet to begin: it then ends that.
 
-        A connection that fails is a missing host, and so is tried again for ``--wait``.
+        A connection that fails is a missing host, and so is tried again for ``--wait``. A machine
+        whose place another has taken is left alone, as a new start would take that place back.
         """
         for host in range(1, len(self._addresses)):
             if (remote := self._remotes.get(host)) is not None:
-                if not (status := remote.process.poll()):
+                if host in replaced or not (status := remote.process.poll()):
                     continue
                 is_missing = status == _SSH_FAILED and time.monotonic() < self._last_try
                 if is_calling_roll and not is_missing:

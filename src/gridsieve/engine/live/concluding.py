@@ -1,13 +1,14 @@
 """Give the verdict on a run whose islands have ended, and decide which tables are made here."""
 
+import math
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from gridsieve.engine.cluster.seat import Seat
 from gridsieve.engine.live import limits
 from gridsieve.engine.live.judging import LocalJudge
 from gridsieve.engine.verdicts import Verdicts
+from gridsieve.errors import MachineError
 from gridsieve.gathering import conclusion
 from gridsieve.gathering.conclusion import Conclusion, Outcome
 from gridsieve.records import log
@@ -16,21 +17,31 @@ from gridsieve.runfolder import sizes
 from gridsieve.scenario.model import Scenario
 
 
-def conclude(scenario: Scenario, seat: Seat, judge: LocalJudge, logged: dict[int, Outcome]) -> None:
-    """Enter the verdict. Call this again if the store was silent, or another entry came first.
+class Concluder:
+    """Enters the verdict. Ask again if the store was silent, or another entry came first."""
 
-    ``logged`` keeps the outcomes that it has read until then.
-    """
+    def __init__(self, scenario: Scenario, seat: Seat, judge: LocalJudge) -> None:
+        self._scenario, self._seat, self._judge = scenario, seat, judge
+        self._logged: dict[int, Outcome] = {}  # that it has read so far, by island
+        self._failing_since = math.inf
 
-    def judge_here(islands: list[int]) -> dict[int, bytes]:
-        seat.logs.fetch(islands).result()
-        return judge.outcomes(islands)
+    def conclude(self) -> None:
+        """An error that outlasts the wait for a lost segment ends this host, and another tries."""
+        seat, ledger = self._seat, self._seat.ledger
+        as_of = len(ledger)
+        try:
+            conclusion.read_outcomes(ledger, seat.logs.counted_segment, self._logged)
+            payload = conclusion.conclude(self._scenario, ledger, self._logged, self._judge_here)
+            seat.conclude(payload, as_of)
+            self._failing_since = math.inf
+        except OSError as error:
+            self._failing_since = min(self._failing_since, now := seat.logs.answered_s())
+            if now > self._failing_since + 2 * seat.logs.lost_after_s:
+                raise MachineError(f"this host cannot give the verdict: {error}") from error
 
-    ledger = seat.ledger
-    as_of = len(ledger)
-    with suppress(OSError):
-        conclusion.read_outcomes(ledger, seat.logs.counted_segment, logged)
-        seat.conclude(conclusion.conclude(scenario, ledger, logged, judge_here), as_of)
+    def _judge_here(self, islands: list[int]) -> dict[int, bytes]:
+        self._seat.loop.wait(self._seat.logs.fetch(islands))
+        return self._judge.outcomes(islands)
 
 
 def tell(scenario: Scenario, seat: Seat, verdicts: Verdicts, note: Callable[[str], None]) -> None:

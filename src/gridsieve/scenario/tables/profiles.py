@@ -1,5 +1,6 @@
 """Profiles: tables of loads or limits over time, sped up and turned into series."""
 
+import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,6 +29,7 @@ _THREADS = 8
 _NEARLY = 1 - 1e-9  # a fit that only a perfect one beats
 _FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
 _DAY_S = 86400
+_PAST_MIDNIGHT = re.compile(r"(?!24:00(:00)?$)(2[4-9]|[3-9]\d|[1-9]\d\d+):")
 
 
 class _Column(NamedTuple):
@@ -45,6 +47,12 @@ class _Part(NamedTuple):
     column: int
 
 
+class Read(NamedTuple):
+    series: list[Series]
+    drawing: set[str]  # the buses to which a column gives a load, even if none within the run
+    counts_on: bool  # some table's clock passes 24:00
+
+
 def read(
     profiles: list[Profile],
     islands: Mapping[str, Island],
@@ -53,11 +61,8 @@ def read(
     place: Place,
     notify: Callable[[str], None],
     idle: Mapping[str, Collection[str]],
-) -> tuple[list[Series], set[str]]:
-    """The series, and the buses to which a column gives a load, even if none within the run.
-
-    `idle` has each island's buses that are out of service.
-    """
+) -> Read:
+    """`idle` has each island's buses that are out of service."""
     readers: list[_Reader] = []
     tables: _Tables = {}
     for number, profile in enumerate(profiles):
@@ -67,7 +72,8 @@ def read(
         readers.append(reader)
     drawing = {node for reader in readers for node in reader.drawing}
     spared = generation.sources(islands.values(), [s for r in readers for s in r.series]) - drawing
-    return [series for reader in readers for series in reader.sparing(spared)], drawing
+    found = [series for reader in readers for series in reader.sparing(spared)]
+    return Read(found, drawing, any(reader.counts_on for reader in readers))
 
 
 class _Reader:
@@ -119,6 +125,11 @@ class _Reader:
         self._times: times.Times | None = None
         self._clock_s: float | None = None
         self.series = list(self._series(self._columns()))
+
+    @property
+    def counts_on(self) -> bool:
+        texts = self._times.texts if self._times and self._times.kind == "clock" else []
+        return any(_PAST_MIDNIGHT.match(text) for text in texts)
 
     def compare(self, earlier: "_Reader") -> None:
         """Refuse two tables that would be shifted against each other unasked."""
