@@ -48,6 +48,10 @@ def test_an_heir_that_fences_as_a_watcher_publishes_its_disk_too():
     assert simulate(416018).verdict
 
 
+def test_a_disk_that_fails_during_a_repair_ends_only_its_host():
+    assert simulate(28, "rough").verdict
+
+
 def test_a_seed_fixes_the_run():
     assert simulate(1, "rough").entries == simulate(1, "rough").entries
 

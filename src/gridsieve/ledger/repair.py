@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Protocol
 
+from gridsieve.errors import MachineError
 from gridsieve.ledger.state import KEEPERS, Ledger
 from gridsieve.ledger.store import Name, Voter
 
@@ -53,7 +54,7 @@ class Repair:
 
         async def work() -> None:
             while logs:
-                with suppress(OSError):
+                with suppress(OSError, MachineError):  # the member reports a failed disk
                     await self._repair(logs.popleft())
 
         await asyncio.gather(*(work() for _ in range(KEEPERS)))

@@ -316,7 +316,7 @@ def read_ledger(folder: Path) -> Ledger:
 def longest_ledger(ledgers: Mapping[Path, Ledger]) -> Ledger:
     """Raises ``InputError`` unless all these folders' ledgers and logs are of its history."""
     fullest, ledger = max(ledgers.items(), key=lambda one: len(one[1]))
-    for place, own in ledgers.items():
+    for place, own in ledgers.items() if ledger.entries else ():  # a virtual run has none
         heads = [own.head, *(last.rest().follows for _, last in receipts.ends(place).values())]
         if any(one.entries <= len(ledger) and not ledger.has_passed(one) for one in heads):
             raise InputError(
