@@ -30,7 +30,7 @@ class Blackout(_Fleet):
 
     async def _strike(self):
         await self._settle(0, 3)
-        lost = self.random.choice(self.hosts)
+        lost = self.random.choice(self.random.choice([self.hosts, self.hosts[VOTERS:]]))
         for host, process in list(self.processes.items()):
             self.disks[host].line = ""
             self.kill(process, self.random.uniform(0.1, WAIT_S))

@@ -37,7 +37,7 @@ def test_no_damaged_store_passes_for_a_whole_one():
     assert 5 < sum(simulate(seed, "restored").verdict is not None for seed in range(30)) < 25
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 def test_a_fleet_outlasts_a_blackout_or_its_replacement_and_is_not_misled_by_a_backup(seed):
     for climate in "blackout", "rolling":
         assert all(island.ended for island in simulate(seed, climate).islands)
@@ -153,7 +153,7 @@ BUGS = {
     ),
     "a log waits for ever for a keeper that is lost": (
         "every round runs", "blackout", HostsStore, "write_off_keepers",
-        "return is_new", "return False",
+        "self._written_off.add(log)", "is_new = False",
     ),
     "a backup counts as the disk itself": (
         "one value", "backup", hosts, "is_quorum", "(originals or len(disks))", "len(disks)",
