@@ -15,6 +15,7 @@ from itertools import count
 from pathlib import Path
 from random import SystemRandom
 from struct import Struct
+from threading import Event, Thread
 
 from gridsieve.errors import InputError
 
@@ -48,6 +49,25 @@ def sync_path(path: Path) -> None:
         except OSError as error:
             if error.errno != errno.EINVAL or not path.is_dir():
                 raise
+
+
+def touch(folder: Path) -> None:
+    """It returns only if the folder's disk takes writes."""
+    os.utime(folder)
+    sync_path(folder)
+
+
+def answers(folder: Path, wait_s: float) -> bool:
+    """Whether its disk has taken a write within this time."""
+    has_answered = Event()
+
+    def ask() -> None:
+        with suppress(OSError):
+            touch(folder)
+            has_answered.set()
+
+    Thread(target=ask, daemon=True).start()
+    return has_answered.wait(wait_s)
 
 
 def sync_all(folder: Path, names: Iterable[str]) -> None:

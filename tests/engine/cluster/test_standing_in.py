@@ -113,3 +113,22 @@ def test_a_part_is_not_started_again_while_another_machine_has_its_place(start, 
     operator.stop(first.out)
     for host in first, spare:
         host.ends(0)
+
+
+DISK_HANGS = """
+import time
+from gridsieve.engine.live.processes.controller_worker import ControllerConfig
+from gridsieve.system import folders
+ControllerConfig.run = folders.touch = lambda *_: time.sleep(1000)
+"""
+
+
+def test_a_disk_that_hangs_at_a_start_is_not_laid_to_a_users_policy(
+    start, write, patched, tmp_path
+):
+    write(scenario(10))
+    (tmp_path / "mine.py").write_text("from gridsieve.control.screened import Screened as Mine")
+    options = "--resume", "--policy", "mine.py:Mine"
+    (run := start("out", *options, "--wait", 3, env=patched(DISK_HANGS))).ends(3)
+    assert "roll call" in run.text and "The same command resumes" in run.text
+    start("out", *options).ends(0)

@@ -5,7 +5,6 @@ One that cannot reach it goes by the word of its neighbors on the ring.
 """
 
 import asyncio
-import os
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -138,7 +137,7 @@ class Parting:
     async def _prove_able(self, _: bytes) -> bytes:
         """Nobody stands by for a host whose disk hangs. One look at it is under way at most."""
         if self._look is None or self._look.done():
-            self._look = asyncio.ensure_future(detached(_touch, self._folder))
+            self._look = asyncio.ensure_future(detached(folders.touch, self._folder))
         await asyncio.shield(self._look)
         return b""
 
@@ -156,8 +155,3 @@ class Parting:
             self.dismissed_by = sender
             self._dismissed.set()
         return b""
-
-
-def _touch(folder: Path) -> None:
-    os.utime(folder)
-    folders.sync_path(folder)

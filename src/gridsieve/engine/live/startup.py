@@ -132,6 +132,5 @@ class Startup:
             if waited_s > wait_s:
                 more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
                 names = ", ".join(missing[:20]) + more
-                error = SimulatorError if group.are_users(missing) else MachineError
-                raise error(f"roll call: no answer from {names} in {wait_s:.0f} s")
+                raise group.hang_of(missing, f"roll call: no answer from {names} in {wait_s:.0f} s")
             time.sleep(_LOOK_S)

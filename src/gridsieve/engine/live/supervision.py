@@ -111,8 +111,7 @@ class Supervision:
             self._overdue_s += min(self._looked - before, SEGMENT_S)  # a freeze stops this too
         if self._overdue_s > self._patience_s:
             done, name = group.hung()
-            error = SimulatorError if group.are_users([name]) else MachineError
-            self._fail(error(f"{name} stopped after {done} rounds"))
+            self._fail(group.hang_of([name], f"{name} stopped after {done} rounds"))
 
     def _take(self) -> None:
         group = self._group
