@@ -2,7 +2,8 @@
 
 import json
 import os
-from threading import Thread
+from threading import Event, Thread
+from types import SimpleNamespace
 
 import pytest
 
@@ -30,6 +31,30 @@ def test_it_gets_whole_lines_and_all_of_them_if_it_resumes(tmp_path, monkeypatch
             assert not writer.is_alive()
         rounds = [json.loads(line)["round"] for line in reader]
     assert rounds == [*range(LINES if resumes else len(rounds))] != []
+
+
+@pytest.mark.parametrize("recovers", [False, True])
+def test_nor_does_a_disk_that_hangs(tmp_path, monkeypatch, recovers):
+    monkeypatch.setattr(feeds, "READER_S", 30.0 if recovers else 0.1)
+    model = scenarios.loads('[[island]]\nname = "a"\ncontrollers = 6')
+    feed = feeds.Feeds(model, tmp_path, 1, False)
+    feed.write_to(tmp_path / "feed.jsonl")
+    mended, written = Event(), []
+
+    def write(data):
+        assert mended.wait(60)
+        written.extend(json.loads(line)["round"] for line in data.splitlines())
+        return len(data)
+
+    with open(os.devnull) as ready:
+        feed._file = SimpleNamespace(write=write, close=ready.close, fileno=ready.fileno)
+        for round in 1, 2:
+            feed.tell([Isolated(round, "a/0", "a/1", "wrong result")])
+        if recovers:
+            mended.set()
+        feed.close()
+    assert written == [1, 2] * recovers
+    mended.set()
 
 
 def test_the_timeout_ends_the_wait_for_a_reader_that_never_comes(shell):

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from select import PIPE_BUF, select
+from threading import Thread
 from typing import TYPE_CHECKING, Any, BinaryIO
 
 import click
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
     from gridsieve.tools.feeds.metrics import Metrics
 
 READER_S = 5.0  # for which a pipe's reader may take nothing, once the verdict is printed
+_WRITING_S = 1.0  # after which a write goes on by itself, as its disk may hang
 _ENDPOINT = re.compile(r"(?:(\[[^\]]+\]|[^:\[\]]*):)?(\d{1,5})", re.ASCII)
 _LINE_START = b'{"time":'
 
@@ -69,6 +71,7 @@ class Feeds:
         self._path: Path | None = None
         self._file: BinaryIO | None = None
         self._unwritten = bytearray()
+        self._writer = Thread()  # the last that was started
         self._metrics: Metrics | None = None
         self._told: set[tuple[str, str]] = set()
         self._verdict: lines.Line | None = None
@@ -120,17 +123,26 @@ class Feeds:
         self._add(lines.of_verdict(verdict))
 
     def close(self) -> None:
-        """A pipe's reader is waited for while it keeps reading."""
+        """A pipe's reader is waited for while it keeps reading, and a disk while it takes lines."""
         with suppress(OSError), self._exits:  # of a write that has been complained of
-            while self._unwritten and self._file and select([], [self._file], [], READER_S)[1]:
+            while self._unwritten and self._takes_more():
                 self._write()
             if self._unwritten:
                 count = self._unwritten.count(b"\n")
                 terminal.note(f"--feed {self._path}: its stalled reader misses {count:,} lines")
+            if self._file and not self._writer.is_alive():
+                self._file.close()
+
+    def _takes_more(self) -> bool:
+        if self._writer.is_alive():
+            left = len(self._unwritten)
+            self._writer.join(READER_S)
+            return len(self._unwritten) < left or not self._writer.is_alive()
+        return self._file is None or bool(select([], [self._file], [], READER_S)[1])
 
     def _open(self, path: Path) -> BinaryIO:
         path.parent.mkdir(parents=True, exist_ok=True)
-        self._file = file = self._exits.enter_context(path.open("ab", buffering=0))
+        self._file = file = path.open("ab", buffering=0)
         os.set_blocking(file.fileno(), False)
         if path.is_file() and (size := file.tell()):
             with path.open("rb") as earlier:  # a power loss may have torn its last line
@@ -161,6 +173,12 @@ class Feeds:
         self._write()
 
     def _write(self) -> None:
+        if self._unwritten and not self._writer.is_alive():
+            self._writer = Thread(target=self._write_what_fits, name="feed", daemon=True)
+            self._writer.start()
+            self._writer.join(_WRITING_S)
+
+    def _write_what_fits(self) -> None:
         """As much as the file takes now. A pipe takes each piece whole, so no line is torn."""
         unwritten = self._unwritten
         while unwritten and (path := self._path) is not None:
