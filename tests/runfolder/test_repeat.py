@@ -92,3 +92,18 @@ def test_a_bug_that_a_restart_has_tripped_shows_in_the_repeat(measured, tmp_path
 def test_a_fault_that_no_event_is_like_refuses_the_repeat(measured, fault):
     with pytest.raises(InputError, match=rf"cannot repeat.*i/0: .*\({fault[0]}\) from round 50"):
         gridsieve.run(measured(fault), engine="virtual")
+
+
+def test_a_stall_that_ended_no_quiet_is_not_repeated(measured):
+    source = measured(("slow_sync", 180, 190, "i/3", None, ""))
+    assert len(gridsieve.run(source, engine="virtual").scenario.events) == 1
+
+
+def test_a_late_order_comes_again_in_the_round_in_which_it_ran(measured):
+    source = measured(("silence", 20, 90, "i/0", None, "order"))
+    events = pq.read_table(path := source.with_name("events.parquet"))
+    place = events.column_names.index("round")
+    moved = pa.array([90], events["round"].type)
+    pq.write_table(events.set_column(place, "round", moved), path)
+    manifest.write(source.parent, sync=False)
+    assert [event.at for event in gridsieve.run(source, engine="virtual").scenario.events] == [90]

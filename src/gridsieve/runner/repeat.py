@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
-from gridsieve.judge import hosts, measured
+from gridsieve.judge import hosts, measured, tables
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.terms import TIMELY
 from gridsieve.records.faults import AFRESH, HAD_ORDER, KINDS, lost_disk
@@ -27,12 +27,14 @@ def with_measured_faults(
     damage = manifest.damage(folder, ("faults.parquet",))
     faults = measured.read(folder, scenario, hosts.read(folder), damage)
     raise_or_collect(folder, damage)
+    late = {(one.start, one.node) for one in faults if one.kind == measured.LATE_ORDER}
     nodes = {node for island in scenario.islands for node in island.nodes}
     faults = [
         fault
         for fault in faults
         if fault.start < min(fault.until, scenario.rounds)
         if fault.node in nodes and fault.detail not in _PRESUMED
+        if fault.kind != "slow_sync" or fault.until - fault.start > TIMELY  # as that ends no quiet
     ]
     if unlike := _without_an_event(faults):
         raise InputError(
@@ -40,11 +42,44 @@ def with_measured_faults(
             f"fault: {measured.words(unlike)[0]}. To run the scenario without those faults, copy "
             "scenario.toml out of the folder"
         )
-    if not (events := _events(faults, scenario)):
+    listed = _as_run(scenario, folder, late) if late else scenario.events
+    if listed != scenario.events:
+        note(f"The orders that came late in {folder} are repeated in the rounds in which they ran.")
+    if events := _events(faults, scenario):
+        note(f"The measured faults of {folder} are repeated, from event {len(listed)} on.")
+    if [*listed, *events] == scenario.events:
         return scenario
-    note(f"The measured faults of {folder} are repeated, from event {len(scenario.events)} on.")
-    repeat = replace(scenario, events=[*scenario.events, *events])
+    repeat = replace(scenario, events=[*listed, *events])
     return scenarios.from_dict(scenarios.to_dict(repeat))
+
+
+def _as_run(scenario: Scenario, folder: Path, late: set[tuple[int, str]]) -> list[Event]:
+    """``late`` has the date and the node of each late order. Each island has its own rounds.
+
+    Each event keeps its index, so its parts on further islands come last.
+    """
+    ran: dict[tuple[int, str], tuple[int, int | None]] = {}  # by event and island
+    damage = manifest.damage(folder, ("events.parquet",))
+    columns = "event", "round", "until", "node"
+    rows = tables.records(folder / "events.parquet", columns, damage, scenario.events)
+    for number, at, until, node in rows:
+        if number < len(scenario.events):
+            event = scenario.events[number]
+            if (event.at, node) in late or event.do == "hijack":  # which a late order may end
+                ran[number, node.partition("/")[0]] = at, tables.whole(until)
+    raise_or_collect(folder, damage)
+    events, further = [], list[Event]()
+    for number, event in enumerate(scenario.events):
+        parts = event.by_island()
+        spans = {name: ran.get((number, name), (event.at, event.until)) for name in parts}
+        first, *others = (
+            [replace(parts[name], at=at, until=until) for name, (at, until) in spans.items()]
+            if any(span != (event.at, event.until) for span in spans.values())
+            else [event]
+        )
+        events.append(first)
+        further += others
+    return events + further
 
 
 def _without_an_event(faults: list[FaultSpan]) -> list[FaultSpan]:

@@ -136,6 +136,11 @@ class Command:
         counted = (one for one in frames if one.key.id in own and one.key.seat == 0)
         return max((one.rounds for one in counted), default=0)
 
+    def stepped(self) -> int:
+        """How far its own rows reach, whether they count or wait for a helper's."""
+        own = (one for key, one in log.index(self.folders).items() if not key.seat)
+        return max(one.head.first_round for one in own)
+
     def logs(self, rounds: int, island: int = 0) -> None:
         """Wait until it has so many."""
         wait_for(lambda: self.logged(island) >= rounds or self.process.poll() is not None)

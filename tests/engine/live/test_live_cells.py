@@ -135,7 +135,7 @@ def test_it_goes_on_without_a_frozen_host_which_dates_no_verdict_before_its_lie(
     first, second = hosts = [part(index, 2, *options) for index in range(2)]
     first.logs(1)
     second.signal_all(signal.SIGSTOP)
-    first.logs(APART + 21)
+    wait_for(lambda: first.stepped() >= APART + 21)
     second.signal_all(signal.SIGCONT)
     first.says("isle-0/0 isolated")
     first.logs(first.logged() + 50)

@@ -82,6 +82,7 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
         run.out / "scenario.toml", tmp_path / "again", engine="virtual", report=False
     )
     stalls = {(row["round"], row["until"]) for row in run.rows("faults", kind="slow_sync")}
+    stalls = {(at, until) for at, until in stalls if until is None or until - at > 10}
     assert again.scenario.rounds == stopped["rounds"]
     assert [event.do for event in again.scenario.events[4:]] == ["disk"] * len(stalls)
     assert len(again.scenario.events) == 4 + len(stalls)

@@ -14,7 +14,6 @@ from gridsieve.engine.live import operator
 from gridsieve.engine.live.absences import Absences
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.processes.spool import Spool
-from gridsieve.records import log
 
 LIAR = "isle-0/0"
 NODES = {f"isle-0/{place}" for place in range(6)}
@@ -54,11 +53,6 @@ def finish(run, after: int):
     assert {subject for _, subject in run.isolations()} == {LIAR} and len(run.isolations()) == 3
     assert run.promise("durable") == "held"
     return [one for one in run.manifest["cells"][0]["epochs"] if one["first_round"] < one["until"]]
-
-
-def stepped(run) -> int:
-    """How far the owner's rows reach, whether they count or not."""
-    return max(one.head.first_round for key, one in log.index([run.out]).items() if not key.seat)
 
 
 def missing(run) -> dict[str, set[int]]:
@@ -169,7 +163,7 @@ def test_in_strict_time_the_events_of_a_lost_helper_run_as_planned(part, write):
     first, second, _ = (part(at, 3, *options) for at in range(3))
     first.logs(20)
     assert second.kill(first) < BRIEF["at"]
-    wait_for(lambda: stepped(first) > BRIEF["until"])
+    wait_for(lambda: first.stepped() > BRIEF["until"])
     part(1, 3, *options)
     first.says("isle-0/1 isolated")
     first.logs(BRIEF["until"] + 60)
@@ -227,9 +221,9 @@ def test_the_rounds_of_a_cut_count_once_their_records_have_come(crew, patched, m
     (tmp_path / "cut").touch()
     mishaps.cut.touch()
     cut_at = first.logged()
-    wait_for(lambda: stepped(first) > cut_at + 200)
+    wait_for(lambda: first.stepped() > cut_at + 200)
     event = operator.inject(first.out, {"do": "load", "island": "isle-0", "scale": 1.1}).event
-    wait_for(lambda: stepped(first) > event.at + 10)
+    wait_for(lambda: first.stepped() > event.at + 10)
     assert first.logged() < event.at - 100
     (tmp_path / "cut").unlink()
     mishaps.cut.unlink()

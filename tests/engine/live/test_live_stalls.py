@@ -114,7 +114,7 @@ def test_a_replacement_that_comes_after_the_end_does_not_hold_up_the_verdict(par
     part(1, 2, *SPREAD, "--wait", 45).ends(0)
     first.ends(0)
     assert "still running" not in first.text
-    assert first.faults("lost", node="isle-0/1")
+    assert first.faults("restart", node="isle-0/1") and not first.faults("lost")
 
 
 def test_host_0_that_died_while_judging_is_told_how_to_get_its_verdict(part, write, start):

@@ -16,7 +16,7 @@ from live_rigs import SECRET, Command, hijack, scenario, wait_for
 from gridsieve import InputError, api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
-from gridsieve.records import log, store, tape
+from gridsieve.records import store, tape
 from gridsieve.records.opcodes import OLD_SAMPLE
 from gridsieve.records.tape import operation
 from gridsieve.runfolder import manifest, sizes, tapes
@@ -472,7 +472,7 @@ def test_a_run_replays_though_a_helper_was_lost_with_its_last_rounds(
     options = "--spread", "--store", tmp_path / "store"
     owner, helper = part(0, 2, *options), part(1, 2, *options, env=patched(DIES_UNLOGGED))
     helper.process.wait(120)
-    wait_for(lambda: max(one.head.first_round for one in log.index([owner.out]).values()) > 120)
+    wait_for(lambda: owner.stepped() > 120)
     owner.kill()
     Command(tmp_path, "got", *options[1:], verb=["gather"]).process.wait(120)
     assert replayed(tmp_path / "got").identical

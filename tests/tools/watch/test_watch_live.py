@@ -18,7 +18,6 @@ import gridsieve
 pytestmark = pytest.mark.serial
 
 FLEET = '[[island]]\nname = "i"\ncount = 2\ncontrollers = 5\ndegree = [3, 4]\n'
-SOUND = {"held", "not_exercised"}
 HIJACK = '{ do = "hijack", nodes = ["i-1/2"], attack = "%s", share = 0.2 }'
 
 
@@ -68,14 +67,11 @@ def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell,
 
     live = gridsieve.open_run(shell.folder / "r")
     again = gridsieve.run(shell.folder / "r/scenario.toml", engine="virtual", workers=1)
-    stalls = live.frame("faults").query("kind == 'slow_sync'").drop_duplicates(["round", "until"])
+    long = "kind == 'slow_sync' and not until - round <= 10"
+    stalls = live.frame("faults").query(long).drop_duplicates(["round", "until"])
     repeated = ["hijack", "reinstate", *["disk"] * len(stalls)]  # the machine's own disk may stall
     assert [event.do for event in again.scenario.events] == repeated
-    promises = dict(again.verdict.promises)
-    if len(stalls):  # a `disk` event ends the quiet, which a stall of up to 10 rounds does not
-        assert {promises["agreement"], live.verdict.promises["agreement"]} <= SOUND
-        promises["agreement"] = live.verdict.promises["agreement"]
-    assert promises == live.verdict.promises and again.verdict.exit_code == 0
+    assert again.verdict.promises == live.verdict.promises and again.verdict.exit_code == 0
     assert isolations(again) == isolations(live) != set()
 
 

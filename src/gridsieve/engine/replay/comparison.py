@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from gridsieve.engine.replay.original import IslandTable, Original, places
 from gridsieve.engine.replay.survey import Survey
 from gridsieve.records.info import Difference
-from gridsieve.records.raw import CLOCK_SKEW_ROUNDS, OLDEST_LIE_ROUNDS
+from gridsieve.records.raw import OLDEST_LIE_ROUNDS
 from gridsieve.runfolder import series, tables
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.model import Island, Scenario
@@ -37,8 +37,7 @@ def first_difference(
     """Of the island with this ``place`` in the replay.
 
     Rounds that the live run has thinned are not compared, nor the notes of a round that was cut
-    short before its row. An arrival matches its liar's note with the first of its receiver's that
-    has the same bytes, so it is not compared if such a round may have come between.
+    short before its row.
     """
     island, number = scenario.islands[place], survey.number
     then = {one: IslandTable(original.folder, one, number, island.name) for one in _TABLES}
@@ -55,8 +54,7 @@ def first_difference(
         for table in _TABLES:
             pair = live[table], _renumbered(now[table].before(stop), events)
             kept = (
-                _comparable(table, rows, ran, original.thinned(number), survey.lost, island)
-                for rows in pair
+                _comparable(table, rows, ran, original.thinned(number), island) for rows in pair
             )
             found += _differences(table, *kept)
         if found:
@@ -86,7 +84,6 @@ def _comparable(
     rows: pa.Table | None,
     ran: NDArray[np.int64],
     thinned: list[series.Span],
-    lost: list[series.Span],
     island: Island,
 ) -> pa.Table | None:
     if rows is None:
@@ -96,9 +93,6 @@ def _comparable(
         kept &= np.isin(_cells(rows, _NOTED_BY[table], island), ran)
     if table == "arrivals":
         kept &= np.isin(_cells(rows, "node", island, "sent"), ran)
-        sent, came = rows["sent"].to_numpy() - CLOCK_SKEW_ROUNDS, rows["round"].to_numpy()
-        for first, until in lost:
-            kept &= (came < first) | (sent >= until)
     return rows.filter(tables.truths(kept))
 
 
