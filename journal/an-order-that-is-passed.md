@@ -1,5 +1,7 @@
 # An order that another event has passed
 
+[A later design](a-late-order-is-moved-once.md) has replaced this one.
+
 ## The problem
 
 An injected event has its round in the ledger before its owner has read it. After an outage of the store or a takeover, it can reach its island hundreds of rounds late, when an event of the file has hit the same nodes.

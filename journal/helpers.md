@@ -1,5 +1,7 @@
 # `--spread` on the ledger
 
+Since this was written, [a round counts only with all its helpers' records](a-round-needs-all-its-helpers.md).
+
 With `--spread`, a cell was a fixed group of hosts with one clock, and each had some of its plants. A host rejoined it in the wall clock's round, on its old ports. On the ledger an island's time stands still while it has no owner, so two owners' islands are in different rounds after any takeover.
 
 ## A cell has one owner

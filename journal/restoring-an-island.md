@@ -1,5 +1,7 @@
 # Restoring an island from its log
 
+Since this was written, [a host goes on from the log on its own disk too](no-round-is-skipped.md).
+
 A host that takes an island over has nothing but the store. Until now a controller's store entered the log only at the run's end, and a restart read every frame of the log.
 
 ## The stores must be those of the last round that counts
