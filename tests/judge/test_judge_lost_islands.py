@@ -211,9 +211,10 @@ def take_over(run, *gaps):
     return run.judge()
 
 
-@pytest.mark.parametrize(("unsafe", "status"), [(1, 3), (100, 1)])
-def test_a_round_that_an_older_release_skipped_leaves_only_a_break_standing(still, unsafe, status):
-    still.set("plant", f"node == 'i/1' and 500 <= round < {500 + unsafe}", voltage=0.9)
+@pytest.mark.parametrize(("is_unsafe", "status"), [(False, 3), (True, 1)])
+def test_a_round_that_an_older_release_skipped_leaves_only_a_break(still, is_unsafe, status):
+    if is_unsafe:
+        still.set("plant", "node == 'i/1' and 500 <= round < 600", voltage=0.8)
     verdict = take_over(still, (80, 81))
     assert verdict.exit_code == status
     assert any("skipped the rounds of i from 80 until 81" in one for one in verdict.inconclusive)

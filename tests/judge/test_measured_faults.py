@@ -10,7 +10,8 @@ from judge_spoiling import ISOLATION, fails, holds, inconclusive, pair, rows
 from gridsieve import judge
 from gridsieve.engine.live import restoring
 from gridsieve.records.observations import ByKind, StoreFound
-from gridsieve.records.saved import IslandState
+from gridsieve.records.saved import IslandState, pages_of
+from gridsieve.records.segment import Saved
 from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Event
 from gridsieve.tools.explain import explain
@@ -298,8 +299,8 @@ def test_a_new_epoch_says_which_stores_are_damaged(run):
     data[8230] ^= 1
     scenario = read_resolved(run.path / "scenario.toml")
     state = IslandState(0)
-    state.replace(6, bytes(data))
-    state.replace(7, run.store("isle/7").read_bytes())
+    sound = run.store("isle/7").read_bytes()
+    state.add(Saved(0, pages={6: pages_of(bytes(data)), 7: pages_of(sound)}))
     seen = restoring.found(scenario, [state], 100)
     assert [one.node for one in ByKind(seen)[StoreFound] if one.damaged] == ["isle/6"]
 

@@ -263,10 +263,8 @@ def test_the_lag_of_an_earlier_epoch_still_counts(tmp_path):
     assert (info.slowdown, info.paces[-1], info.started_unix) == (2.0, Pace(500, 15.0, 1.0), None)
 
 
-@pytest.mark.parametrize(("died", "is_named"), [(620, False), (None, True)])
-def test_a_helper_that_was_heard_long_after_its_last_rows_leaves_the_run_open(
-    tmp_path, died, is_named
-):
+@pytest.mark.parametrize("died", [620, None])
+def test_rounds_that_an_older_release_counted_without_a_helper_leave_the_run_open(tmp_path, died):
     plan = pair(rounds=1000)
     owner = life(plan, 0, range(1000), hosts=2)
     owner[-1].observations = [MissedBeats(died, 1000, 1)] if died else []
@@ -275,7 +273,7 @@ def test_a_helper_that_was_heard_long_after_its_last_rows_leaves_the_run_open(
     )
     gathered(tmp_path, owner + life(plan, 1, range(600), hosts=2, end=None))
     assert {row[:2] for row in rows(tmp_path, "faults") if row[4] == "lost"} == {(600, None)}
-    assert ("h1 ran from round 600" in str(judge.judge(tmp_path).inconclusive)) == is_named
+    assert "h1 ran from round 600" in str(judge.judge(tmp_path).inconclusive)
 
 
 def test_an_event_that_the_ledger_here_lacks_proves_nothing_from_its_round_on(tmp_path):

@@ -149,7 +149,7 @@ def test_another_runs_stores_are_refused(tmp_path, other):
 
 
 def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
-    own, part = tmp_path / "own", save(tmp_path / "part", host(0, end=None))
+    own, part = tmp_path / "own", save(tmp_path / "part", alone(range(25)))
     put_store(own, "isle/a", image(40, [b"isolation"]))
     flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
     gathered(own, alone(range(50)), part)
@@ -178,7 +178,8 @@ def test_a_backup_takes_back_no_later_store_where_the_tables_stay(tmp_path):
     backup = shutil.copytree(own, tmp_path / "backup")
     for folder in own, backup:
         flip(log.files(folder)[0], 100)
-    path = put_store(save(own, alone(range(60, 100))), "isle/a", image(90))
+    later = alone(range(60, 100))
+    path = put_store(save(own, later, of=alone(range(50)) + later), "isle/a", image(90))
     gather(own, [backup])
     assert path.read_bytes() == image(90)
 

@@ -66,7 +66,7 @@ def test_orders_go_by_the_round_of_each_cell_that_they_touch(part, write, held, 
     first.says(f"behind, held back by host {slow} (127.0.0.{slow + 1})")
     ahead, behind = lie(hosts, fast), lie(hosts, slow)
     assert behind == 50 and ahead > APART
-    assert operator.stop(hosts[slow].out) == behind + 1
+    end = operator.stop(hosts[slow].out)
     wait_for(lambda: has_ended(first, fast))
     hosts[slow].signal_all(signal.SIGCONT)
     for command in hosts:
@@ -74,7 +74,7 @@ def test_orders_go_by_the_round_of_each_cell_that_they_touch(part, write, held, 
     run, cell = first.manifest, first.summary["cells"][slow]
     assert run["complete"] and not first.faults("lost")
     early, late = sorted(row["round"] for row in first.rows("events"))
-    assert early == behind and run["rounds_run"] > late >= ahead
+    assert early == behind and run["rounds_run"] == end > late >= ahead
     assert run["island_rounds"] == {f"isle-{slow}": behind + 1}
     assert not cell["real_time"] and cell["held_back_by"].startswith(f"host {slow}")
 

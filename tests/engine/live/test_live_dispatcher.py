@@ -273,6 +273,14 @@ def test_a_stop_names_the_last_round_of_the_run_on_a_host_that_is_behind_too(fle
     assert second.desk.order_stop() == ahead.clock.end > 900
 
 
+def test_but_not_that_of_an_owner_which_has_not_heard_it(fleet, monkeypatch):
+    first, second = fleet()
+    first.run(0, 900)
+    second.run(1, 200)
+    monkeypatch.setattr(second.desk._book, "read", lambda _: None)
+    assert first.desk.order_stop() == 951
+
+
 def test_an_open_ended_run_names_no_last_round(fleet):
     (host,) = fleet(1, replace(MODEL, open_ended=True))
     host.run(1, 5000).dispatcher.detach(MODEL.rounds)

@@ -114,9 +114,10 @@ def test_what_a_host_tells_after_a_stop_that_it_heard_late_is_in_the_verdict(par
     first = part(0, 2, "--slowdown", 1, "--feed", "all")
     late = part(1, 2, "--slowdown", 1, "--feed", "own", env=patched(tmp_path, HEARS_A_STOP_LATE))
     first.says("isle-1/0 isolated by")
-    assert operator.stop(first.out) < 400
+    operator.stop(first.out)
     for host in first, late:
         host.ends(0)
+    assert first.manifest["island_rounds"]["isle-0"] < 400
     assert {subject for _, subject in first.isolations()} == {"isle-1/0", "isle-1/1"}
     for feed in "all", "own":
         assert told_isolations(tmp_path / feed) == sorted(first.isolations())

@@ -136,13 +136,14 @@ class Desk:
         return self._injector.inject(table)
 
     def order_stop(self) -> int:
-        """Returns the first round that the furthest cell will not run."""
+        """Returns the first round that the furthest cell which has heard it will not run."""
         stop = Stop(self._furthest(asking=True) + self._lead, "asked")
         try:
             self._enter_stop(secrets.token_hex(8), stop)
         except OSError as error:
             raise InputError(f"the stop is not confirmed, but may still happen: {error}") from None
-        ends = [one.end for one in self._injector.hurry().values() if one.end is not None]
+        standings = self._injector.hurry().values()
+        ends = [one.end for one in standings if one.is_stopped and one.end is not None]
         over = (one for one in self._seat.ledger.islands if one.is_over)
         ended = (span.rounds.stop for island in over for span in island.spans)
         return max([*(ends or [min(stop.round, self._scenario.rounds)]), *ended])
@@ -198,11 +199,12 @@ class Desk:
     def _standing(self, question: Question) -> dict[int, Standing]:
         with self._lock:
             self._obey()
+            is_stopped = bool(self._book.stops)
             for one in self._dispatchers:
                 if not question.islands.isdisjoint(one.islands):
                     one.expects_events = True
             return {
-                island: Standing(one.round(), one.last(), one.posted(question.event))
+                island: Standing(one.round(), one.last(), one.posted(question.event), is_stopped)
                 for one in self._dispatchers
                 for island in one.islands
             }

@@ -42,6 +42,7 @@ class Standing(NamedTuple):
     round: int
     end: int | None  # once its workers have started
     posted: int | None  # the round from which they have the event
+    is_stopped: bool = False  # else its owner has not heard of any stop
 
 
 class _Overtaken(Exception):
@@ -153,7 +154,7 @@ class Injector:
         deadline = time.monotonic() + _POSTING_S
         awaited, starts = self._islands(event.by_island()), dict[int, int | None]()
         while told := self._ask(awaited, question):
-            for island, (round, end, posted) in told.items():
+            for island, (round, end, posted, _) in told.items():
                 if posted is not None and (end is None or posted < end):
                     starts[island] = posted
                 elif end is not None and (posted is not None or round >= end):
