@@ -43,7 +43,7 @@ An attack cannot run its rounds again, since its inputs are its neighbors' datag
 
 What belongs to the controller's life starts anew with it: the gates that neighbors gave, readings that are held back, and the second controller of `frame`.
 
-A plug-in gets the same walk. Half a state is worse than none, since a flag could say that an object exists which does not. So one that holds anything that cannot be saved starts wholly afresh, with a note.
+A plug-in gets the same walk, in which a message counts as a plain value. Half a state is worse than none, since a flag could say that an object exists which does not. So one that holds anything that cannot be saved starts wholly afresh, with a note.
 
 ## A user's plant
 

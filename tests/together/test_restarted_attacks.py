@@ -42,6 +42,7 @@ class Plain(Attack):
         self.tally.sums += self.random.gauss(0, 1)
         self.recent.append((self.round, np.float64(truth.share)))
         self.later = {"rounds": {self.round}, 1: [2**70, None, b"x"]}
+        self.truth, self.told = truth, (*getattr(self, "told", ()), truth)
 
 class Lazy(Plain):
     def plan(self, truth):
@@ -93,6 +94,8 @@ def test_a_plug_in_remembers_its_plain_values(tmp_path):
     old, new, notes = before_and_after_a_restart("mine.py:Plain", tmp_path)
     assert list(new.tally.sums) == list(old.tally.sums) != [0, 0, 0] and not notes
     assert (new.recent, new.recent.maxlen, new.later) == (old.recent, 4, old.later)
+    told = [[(one.round, one.share) for one in (*each.told, each.truth)] for each in (old, new)]
+    assert told[0] == told[1] and len(told[0]) == 31
     assert new.random.gauss(0, 1) == old.random.gauss(0, 1)
 
 

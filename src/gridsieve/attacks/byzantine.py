@@ -20,7 +20,10 @@ _OLD_ROUNDS: Final = 60  # for which `relay = "old"` holds readings back
 class Byzantine(Disguised):
     Options: ClassVar[type | None] = Strategy
     # The gates, the readings under way and the second controller restart with the first.
-    UNSAVED: ClassVar[tuple[str, ...]] = ("strategy", "tactic", "gates", "relay", "slander")
+    UNSAVED: ClassVar[tuple[str, ...]] = (
+        *("strategy", "tactic", "truth"),
+        *("gates", "relay", "signer", "slander"),
+    )
 
     def start(self) -> None:
         self.strategy = strategy = self.choose_strategy()

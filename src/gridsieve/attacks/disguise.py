@@ -22,7 +22,6 @@ class Disguised(Attack):
     """The base of the attacks whose messages prove nothing, as long as they pass the gate."""
 
     stage: ClassVar[int] = 1
-    UNSAVED: ClassVar[tuple[str, ...]] = ("truth", "signer")  # of its controller's life
 
     def tell(self, slot: int, packet: Packet, estimates: Pair, readings: Pair) -> None:
         """Make the packet carry these values, and follow from itself.

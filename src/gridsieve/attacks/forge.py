@@ -27,6 +27,7 @@ class Forge(Disguised):
         "noise": (0.0, 1e-6, 1e-3),
         "lull": (False, True),
     }
+    UNSAVED: ClassVar[tuple[str, ...]] = ("signer",)  # of its controller's life
 
     def start(self) -> None:
         self.signer = None if self.variant("readings") == "true" else Signer(self)

@@ -1,6 +1,6 @@
 """The stealthy attack that knows nothing of any screen, so that policies can be compared on it."""
 
-from typing import Final
+from typing import ClassVar, Final
 
 from gridsieve.attacks.attack import Pair
 from gridsieve.attacks.disguise import Disguised
@@ -22,6 +22,8 @@ class Probe(Disguised):
     A neighbor's messages list whose values it used. When one that used this node stops, the
     probe halves the bias, rests, and climbs again more slowly.
     """
+
+    UNSAVED: ClassVar[tuple[str, ...]] = ("truth", "signer")  # of its controller's life
 
     def start(self) -> None:
         self.sign = float(self.event.direction or 1)

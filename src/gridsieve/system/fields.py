@@ -14,6 +14,7 @@ from random import Random
 from typing import Any, Final
 
 import msgspec
+from mypy_extensions import mypyc_attr
 
 Fields = dict[str, bytes]  # by path, each in MessagePack
 
@@ -21,6 +22,7 @@ Fields = dict[str, bytes]  # by path, each in MessagePack
 _GIVEN: Final = ("gridsieve.scenario.model", "gridsieve.control.")
 _ATOMS: Final = frozenset([type(None), bool, int, float, str, bytes])
 _COLLECTIONS: Final[dict[str, Any]] = {one.__name__: one for one in (list, tuple, set, frozenset)}
+_CONSTANTS: Final = _ATOMS | {tuple}
 _ARRAYS: Final = (array, bytearray)
 _UNSET: Final = object()
 _encode: Final = msgspec.msgpack.Encoder().encode
@@ -30,46 +32,84 @@ class Unsavable(Exception):
     """A value is not plain, or the new object has no place for it."""
 
 
-def read(root: object) -> Fields:
-    found: Fields = {}
-    _read(root, "", found, set())
-    return found
+@mypyc_attr(allow_interpreted_subclasses=True)
+class Codec:
+    """Saves one kind of object as bytes, so that it may come and go like a plain value."""
+
+    def encode(self, value: object) -> bytes | None:
+        """None if it is not of that kind."""
+        return None
+
+    def decode(self, data: bytes) -> object:
+        raise Unsavable("it holds an object of another kind")
 
 
-def write(root: object, fields: Fields) -> None:
+def read(root: object, codec: Codec | None = None) -> Fields:
+    reader = _Reader(codec or Codec())
+    reader.take(root, "")
+    return reader.found
+
+
+def write(root: object, fields: Fields, codec: Codec | None = None) -> None:
     """Lists, buffers and parts stay the objects that they are, as others may refer to them."""
-    _Writer(fields).put(root, "")
+    _Writer(fields, codec or Codec()).put(root, "")
 
 
-def _read(value: Any, path: str, found: Fields, seen: set[int]) -> None:
-    kind = type(value)
-    if kind is float:
-        found[path] = _encode(value)
-    elif kind in _ATOMS or isinstance(value, (float, tuple, set, frozenset, dict, deque)):
-        found[path] = _encode(_plain(value))
-    elif (data := _bytes_of(value)) is not None:
-        found[path] = _encode(("buffer", data))
-    elif kind is list or _is_vec(value):
-        found[path] = _encode(("items", len(value)))
-        for at, item in enumerate(value):
-            _read(item, f"{path}/{at}", found, seen)
-    elif kind is Random:
-        _, words, spare = value.getstate()
-        found[path] = _encode(("random", words[-1], spare))
-        found[f"{path}/words"] = _encode(words[:-1])  # which change seldom
-    elif id(value) in seen or callable(value) or kind.__module__.startswith(_GIVEN):
-        found[path] = _encode(("given", _name(value)))
-    else:
-        seen.add(id(value))
-        found[path] = _encode(("part", _name(value)))
-        for name in _names(value):
-            if (field := getattr(value, name, _UNSET)) is not _UNSET:
-                _read(field, f"{path}/{name}", found, seen)
+class _Reader:
+    def __init__(self, codec: Codec) -> None:
+        self.found: Fields = {}
+        self._codec = codec
+        self._seen: set[int] = set()
+
+    def take(self, value: Any, path: str) -> None:
+        found, kind = self.found, type(value)
+        if kind is float:
+            found[path] = _encode(value)
+        elif kind in _ATOMS or isinstance(value, (float, tuple, set, frozenset, dict, deque)):
+            found[path] = _encode(self._plain(value))
+        elif (data := _bytes_of(value)) is not None:
+            found[path] = _encode(("buffer", data))
+        elif kind is list or _is_vec(value):
+            found[path] = _encode(("items", len(value)))
+            for at, item in enumerate(value):
+                self.take(item, f"{path}/{at}")
+        elif kind is Random:
+            _, words, spare = value.getstate()
+            found[path] = _encode(("random", words[-1], spare))
+            found[f"{path}/words"] = _encode(words[:-1])  # which change seldom
+        elif (data := self._codec.encode(value)) is not None:
+            found[path] = _encode(("coded", data))
+        elif id(value) in self._seen or callable(value) or kind.__module__.startswith(_GIVEN):
+            found[path] = _encode(("given", _name(value)))
+        else:
+            self._seen.add(id(value))
+            found[path] = _encode(("part", _name(value)))
+            for name in _names(value):
+                if (field := getattr(value, name, _UNSET)) is not _UNSET:
+                    self.take(field, f"{path}/{name}")
+
+    def _plain(self, value: Any) -> object:
+        kind = type(value)
+        if kind is int and value.bit_length() > 63:
+            return "int", hex(value)
+        if kind in _ATOMS:
+            return value
+        if isinstance(value, float):  # as NumPy's are
+            return float(value)
+        if kind is dict:
+            return "dict", [self._plain(item) for item in value.items()]
+        if kind is deque:
+            return "deque", [self._plain(item) for item in value], value.maxlen
+        if _COLLECTIONS.get(kind.__name__) is kind:
+            return kind.__name__, [self._plain(item) for item in value]
+        if (data := self._codec.encode(value)) is not None:
+            return "coded", data
+        raise Unsavable(f"it holds a {_name(value)}")
 
 
 class _Writer:
-    def __init__(self, fields: Fields) -> None:
-        self._fields = fields
+    def __init__(self, fields: Fields, codec: Codec) -> None:
+        self._fields, self._codec = fields, codec
         self._children: dict[str, list[str]] = {}
         for path in filter(None, fields):
             parent, _, name = path.rpartition("/")
@@ -88,12 +128,24 @@ class _Writer:
             words = msgspec.msgpack.decode(self._fields[f"{path}/words"])
             old.setstate((old.VERSION, (*words, saved[1]), saved[2]))
         elif tag not in ("given", "part"):
-            return _rebuilt(saved)
+            return self._rebuilt(saved)
         elif saved[1] != _name(old):
             raise Unsavable(f"{path[1:]} is a {saved[1]} that it did not have from its start")
         elif tag == "part":
             self._put_part(old, path)
         return old
+
+    def _rebuilt(self, saved: Any) -> Any:
+        if not isinstance(saved, list):
+            return saved
+        if saved[0] == "int":
+            return int(saved[1], 16)
+        if saved[0] == "coded":
+            return self._codec.decode(saved[1])
+        items = [self._rebuilt(item) for item in saved[1]]
+        if saved[0] == "deque":
+            return deque(items, saved[2])
+        return dict(items) if saved[0] == "dict" else _COLLECTIONS[saved[0]](items)
 
     def _put_items(self, old: Any, count: int, path: str) -> Any:
         held: Any = old if type(old) is list or _is_vec(old) else []
@@ -117,7 +169,7 @@ class _Writer:
 
 def _is_same(new: object, old: object) -> bool:
     """A constant may be read-only."""
-    return type(new) is type(old) and repr(new) == repr(old)
+    return type(new) is type(old) and type(new) in _CONSTANTS and repr(new) == repr(old)
 
 
 def _name(value: Any) -> str:
@@ -142,34 +194,6 @@ def _layout(kind: Any) -> tuple[list[str] | None, frozenset[str]]:
     declared = dict.fromkeys(name for names in listings for name in names if name[:2] != "__")
     unsaved = frozenset(name for base in bases for name in base.get("UNSAVED", ()))
     return list(declared) if listings else None, unsaved
-
-
-def _plain(value: Any) -> object:
-    kind = type(value)
-    if kind is int and value.bit_length() > 63:
-        return "int", hex(value)
-    if kind in _ATOMS:
-        return value
-    if isinstance(value, float):  # as NumPy's are
-        return float(value)
-    if kind is dict:
-        return "dict", [_plain(item) for item in value.items()]
-    if kind is deque:
-        return "deque", [_plain(item) for item in value], value.maxlen
-    if _COLLECTIONS.get(kind.__name__) is kind:
-        return kind.__name__, [_plain(item) for item in value]
-    raise Unsavable(f"it holds a {_name(value)}")
-
-
-def _rebuilt(saved: Any) -> Any:
-    if not isinstance(saved, list):
-        return saved
-    if saved[0] == "int":
-        return int(saved[1], 16)
-    items = [_rebuilt(item) for item in saved[1]]
-    if saved[0] == "deque":
-        return deque(items, saved[2])
-    return dict(items) if saved[0] == "dict" else _COLLECTIONS[saved[0]](items)
 
 
 def _is_vec(value: object) -> bool:
