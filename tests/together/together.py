@@ -282,7 +282,7 @@ def _check_energy(live: api.Run, island) -> None:
         lines = {relay.name: relay.lines for relay in relays(island)}
         for row in live.frame("protection", **where).dropna().itertuples():
             tripped[row.round].update(lines[row.part])
-    now, sums = Schedule(live.scenario, island), np.zeros(4)
+    now, sums = Schedule(_as_run(live, island), island), np.zeros(4)
     for round, at, kw in zip(voltage.index, voltage[names].to_numpy(), given, strict=True):
         now.advance(round)
         loads = _taken_kw(now, at, shed[round])
@@ -294,6 +294,17 @@ def _check_energy(live: api.Run, island) -> None:
         sums += kw, loads.sum(), lost / 1000, np.abs(loads).sum()
     given, taken, lost, turnover = sums
     assert abs(given - taken - lost) <= 0.5 * lost + 0.005 * turnover, (island.name, sums)
+
+
+def _as_run(live: api.Run, island):
+    """A late order has been moved, and the scenario keeps the round that was asked for."""
+    events = list(live.scenario.events)
+    for row in live.table("events").to_pylist():
+        asked = live.scenario.events[row["event"]]
+        if asked.kind.moves_grid and row["node"].startswith(f"{island.name}/"):
+            until = asked.until and asked.until + row["round"] - asked.at
+            events[row["event"]] = msgspec.structs.replace(asked, at=row["round"], until=until)
+    return msgspec.structs.replace(live.scenario, events=events)
 
 
 def _taken_kw(now: Schedule, at: np.ndarray, shed: list[int]) -> np.ndarray:
