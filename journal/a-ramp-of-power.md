@@ -22,4 +22,6 @@ A user's plant gets its limits in amperes, so there the ramp still limits the cu
 
 Its cost is that a compressed run cannot show a sag that lasts less than the time of one round. The manual says so. Relays for overcurrent stay in the run's time, as they race the controllers.
 
+Three variants of a village's day were run at `compress` 3600, 900 and 300. With a ramp of 6 kW/s, all energies agreed within 3%. In two whose batteries run empty, the unserved energy was 109, 113 and 101 kWh, and 42, 41 and 46. That is up to 13% apart, and does not follow `compress`. I did not trace it.
+
 Runs of formats 1 to 5 are judged by the ramp that they had.

@@ -49,6 +49,12 @@ A plug-in gets the same walk, in which a message counts as a plain value. Half a
 
 One whose snapshots had ended went back to the last, and skipped the rounds since. Starting it afresh would have been documented, but the tester's sag would still never have come. It now runs all rounds since its last snapshot again, however many.
 
+## On real processes
+
+38 drawn live runs of `tests/together` were killed or given notice, 23 on one host and 15 on several. Each of them had a verdict equal to `verify`'s and an identical replay. One then failed the test's own balance of energy, which went by the round that a late order had asked for. The test now goes by the round in which it ran. The other 37 had 94 restarts, and each round once. Of them, 19 held, 11 broke a promise and 7 were inconclusive.
+
+A replay restores its plant as the live run did, so it cannot show a wrong restore. So 20 of those runs were also replayed with a plant that never restarts, and all were identical. The others had a user's code, whose process that patch did not reach, or no restart.
+
 ## Tests
 
 `tests/together/test_restarted_plants.py` compares rows and samples, and then every number in both plants by a walk of its own. `test_restarted_attacks.py` does the latter for each attack. `tests/engine/live/test_live_exact_resume.py` has real processes and a replay.
