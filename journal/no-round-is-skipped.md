@@ -27,6 +27,11 @@ The old reason against it was that no store may be rolled back. But nothing of a
 I took it that no gap meant that every round was judged. But a restart is listed as a fault from the round before it, and the judge took each node for absent in that round. An estimate of 1.2 there was still `held`.
 A fault of no length would be cleaner. I did not build it: a dozen clauses begin their counts anew because a node was away for a round, and the tables of stored logs would change. So the node still counts as away, and the clauses about a single row look at `answerable`.
 
+## How it was checked
+
+Seven random runs of 420 rounds were each killed or given notice three times: four on one host, two with `--spread`, and one with an island on each of two hosts. Each had a hijack, a load step and a crash within 25 rounds of a kill, and three had a false isolation just after one.
+All had each round once and the expected status, matched `verify`, and replayed identically. The machine was too busy for more.
+
 ## What it costs
 
 A resume runs up to about half a second of rounds again, or more if the log's disk was slow. It also rewrites the stores on its own disk.

@@ -6,4 +6,4 @@ The judge told each break once, to the island's cell, and a cell that is ending 
 
 The judge now repeats both at each step, until the ledger or the log has them.
 
-The test is `test_a_live_runs_break_is_told_until_the_ledger_has_it`. The order to thin has none.
+The tests are `test_a_live_runs_break_is_told_until_the_ledger_has_it` and `test_an_order_is_given_again_until_the_log_has_it`.

@@ -170,3 +170,15 @@ def test_a_new_judge_goes_on_near_the_end_of_a_thinned_log(tmp_path, monkeypatch
     list(new.follow())
     assert not new.again and new._passes[0]._resumed_at > 2500
     assert thinned.path.stat().st_mtime_ns == written and thinned.frame() not in changed
+
+
+def test_an_order_is_given_again_until_the_log_has_it(tmp_path, monkeypatch):
+    """The cell that was to log it may have ended."""
+    thinner, segments = written(tmp_path, monkeypatch)
+    judged = SimpleNamespace(eventful=list, judge=SimpleNamespace(judged=3000), saved_round=0)
+    given = [segments[0].key.id], {0: judged}, False
+    orders = thinner.order(*given)
+    assert orders and thinner.order(*given) == orders
+    segments[-1].observations = orders
+    list(thinner.obey(segments))
+    assert not {*orders} & {*thinner.order(*given)}

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from gridsieve.records.agenda import Cut
-from gridsieve.records.info import LAST_MOMENTS_S, Gone, Pace, PublicKeys, RunInfo
-from gridsieve.records.observations import ByKind, MissedBeats, MonitorGap, Observation, Thinned
+from gridsieve.records.info import Gone, Pace, PublicKeys, RunInfo
+from gridsieve.records.observations import ByKind, MissedBeats, Observation, Thinned
 from gridsieve.records.parcel import Parcel
 from gridsieve.records.segment import Ending, Host, KeySpan, StreamId
 from gridsieve.scenario.model import Scenario
@@ -18,8 +18,6 @@ from gridsieve.system.spans import Span, Spans
 
 HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
 UNJUDGED_ROUNDS = HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
-_LAST_ROUNDS = 4  # however long they are: a log dates itself up to two whole rounds back
-_UNTOLD_ROUNDS = 2 * TIMELY_ROUNDS  # from a heartbeat's round until a log says that it was missed
 
 
 @dataclass(eq=False, kw_only=True)
@@ -48,27 +46,6 @@ class Life:
         """The rounds whose heartbeat from that seat did not come in time."""
         missed = (seen for seen in self.observations if isinstance(seen, MissedBeats))
         return [seen.span for seen in missed if seen.peer == seat]
-
-    def heard_from(self, seat: int) -> Spans:
-        """The rounds in which that seat has surely run."""
-        absences = (seen.span for seen in self.observations if isinstance(seen, MonitorGap))
-        deaf = Spans((start - _UNTOLD_ROUNDS, until) for start, until in (*self.holes, *absences))
-        told = Spans([(self.first_round, self.rounds - _UNTOLD_ROUNDS)])
-        return told - Spans(self.missed(seat)) - deaf
-
-    def may_have_heard(self, seat: int) -> Spans:
-        logged = Spans([(self.first_round, self.rounds)]) - Spans(self.holes)
-        return logged.widened(0, -UNJUDGED_ROUNDS) - Spans(self.missed(seat))
-
-
-def bridged(heard: Spans) -> Spans:
-    """A few lost heartbeats end no span."""
-    return heard.widened(0, _UNTOLD_ROUNDS).widened(0, -_UNTOLD_ROUNDS)
-
-
-def last_moments(round_s: float) -> float:
-    """The rounds that a failure may take from a log."""
-    return max(LAST_MOMENTS_S / round_s, _LAST_ROUNDS)
 
 
 @dataclass(eq=False)

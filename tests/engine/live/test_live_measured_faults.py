@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.gathering.measured import Witnesses, measure
+from gridsieve.legacy.hostlogs.losses import may_have_heard
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.faults import Fault
 from gridsieve.records.history import Life, Track
@@ -54,7 +55,7 @@ def derive(*lives, events=(), injected=(), **gaps):
     lives += tuple(life(seat) for seat in {0, 1} - {own.seat for own in lives})
     owners = [own for own in lives if not own.seat]
     for helper in (own for own in lives if own.seat):
-        helper.heard = Spans(span for own in owners for span in own.may_have_heard(1))
+        helper.heard = Spans(span for own in owners for span in may_have_heard(own, 1))
     listed = [Event(**event) for event in events]
     planned = len(listed) - len(injected)
     agenda = Agenda(listed[:planned], listed[planned:])

@@ -242,7 +242,7 @@ def _lives(logs: Logs, index: int, round_ms: float) -> list[Life]:
         mates = peers.intersection(logs.start.cell_of(index).hosts)
         heard = losses.heard_elsewhere(index, logs)
         for one in (one for one in logs.incarnations.values() if one.host in mates):
-            heard |= one.as_life(host).may_have_heard(index)
+            heard |= losses.may_have_heard(one.as_life(host), index)
         for life in lives:
             life.heard = heard
     return lives
