@@ -47,7 +47,10 @@ async def opened(spec, ledger):
             listener = exits.enter_context(socket.create_server((address, int(port))))
             me = Voter(host, disk.id, writer)
             store = HostsStore(me, spec["hosts"], ledger, disk, network)
-            tasks = [transport.serve(listener, SECRET, store.answer, _echo, set()), _repair(store)]
+            tasks = [
+                transport.serve(listener, SECRET, store.answer, _echo, set()),
+                store.repair.run(),
+            ]
             tasks = [asyncio.create_task(one) for one in tasks]
             try:
                 yield store, me
@@ -67,12 +70,6 @@ async def _echo(call):
     if call.topic != "echo":
         raise LookupError(f"nobody serves {call.topic}")
     return call.body
-
-
-async def _repair(store):
-    while True:
-        await asyncio.sleep(0.5)
-        await store.repair.run()
 
 
 def with_a_log(voters):

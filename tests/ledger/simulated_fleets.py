@@ -11,6 +11,8 @@ from collections import Counter
 from simulated_machines import Disk
 from simulation import CALM_S, WAIT_S, World
 
+from gridsieve.ledger.proof import read
+from gridsieve.ledger.repair import is_dispensable
 from gridsieve.ledger.state import KEEPERS, VOTERS
 
 
@@ -62,9 +64,9 @@ class Rolling(_Fleet):
             process, confirmed = self.processes[host], [*self.audit.values]
             if process.id not in self.launchers:
                 return
-            process.stays = True
+            process.stays, kept = True, self.stores[process].repair.logs_to_keep()
             self.launchers[process.id].leave()
-            while not self._may_go(process):
+            while not await self._may_go(process, kept):
                 await asyncio.sleep(0.05)
             self._check_saved(host, confirmed)
             self.disks[host] = Disk(self.new_id())
@@ -74,14 +76,18 @@ class Rolling(_Fleet):
         while not self.stores[new].repair.is_whole():  # then any host may be lost
             await asyncio.sleep(0.05)
 
-    def _may_go(self, leaving):
-        """As ``Parting.hand_over`` asks the others."""
-        stores = (self.stores[one] for one in self.processes.values() if one is not leaving)
-        return all(
-            leaving.id in (writers := store._ledger.writers)
-            and not writers[leaving.id].live
-            and store.repair.is_whole()
-            for store in stores
+    async def _may_go(self, leaving, kept):
+        """As ``Parting.hand_over`` asks the others, each of which first reads the ledger."""
+        stores = {host: self.stores[one] for host, one in self.processes.items()}
+        for store in stores.values():
+            await read(store, store._ledger)
+        ledger = stores.pop(leaving.host)._ledger
+        if ledger.is_live(leaving.id) or any(
+            len(one._ledger) < len(ledger) for one in stores.values()
+        ):
+            return False
+        return is_dispensable(
+            ledger, kept, {host: one.repair.standing() for host, one in stores.items()}
         )
 
     def _check_saved(self, leaving, confirmed):

@@ -164,8 +164,7 @@ class World:
             self.starts[process.id] = process
 
     async def _repair(self, process):
-        while process in self.stores:
-            await asyncio.sleep(1.0)
+        if process in self.stores:
             await self.stores[process].repair.run()
 
     # Faults

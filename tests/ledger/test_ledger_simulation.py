@@ -163,7 +163,7 @@ BUGS = {
         "own.length = end\n    while False:",
     ),
     "a new keeper copies nothing": (
-        "lost copies are made again", "one", Repair, "run", "self._logs_to_keep()", "[]",
+        "lost copies are made again", "one", Repair, "_pass", "self.logs_to_keep()", "[]",
     ),
 }  # fmt: skip
 

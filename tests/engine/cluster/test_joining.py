@@ -460,6 +460,21 @@ def test_a_host_that_leaves_stays_until_the_replacement_before_it_has_its_copies
     assert new.is_needed  # one host alone would be left
 
 
+def test_but_not_for_a_third_copy(disks, monkeypatch):
+    async def never_of_a_new_log(self, first, count):
+        if (self, first.series) not in known:
+            return await asyncio.sleep(0.05, 0)
+        return await copy(self, first, count)
+
+    names, copy = [f"127.0.0.{1 + index}" for index in range(4)], HostsStore.copy
+    seats = disks.join(*(disks.seat(index, names=names) for index in range(4)))
+    stores = [seat._disks for seat in seats]
+    wait_for(lambda: all(len(one._ledger.writers) == 4 and one.repair.is_whole() for one in stores))
+    known = {(one, log) for one in stores for log in one.repair.logs_to_keep()}
+    monkeypatch.setattr(HostsStore, "copy", never_of_a_new_log)
+    assert seats[3].leave(4.0) and not seats[3].is_needed
+
+
 def test_a_host_that_rejoins_by_its_first_command_finds_anothers_replacement(disks):
     _, second, third = disks.begin()
     disks.close(second)

@@ -9,12 +9,13 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
 from gridsieve.engine.cluster.contacts import NO, PING, YES, Contacts, host_key
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.loop import each
 from gridsieve.ledger.detached import detached
+from gridsieve.ledger.repair import Standing, is_dispensable
 from gridsieve.ledger.state import KEEPERS, Ledger
 from gridsieve.ledger.transport import Call
 from gridsieve.system import folders
@@ -22,13 +23,6 @@ from gridsieve.system import folders
 _VERDICT, _DISMISSAL, _HEARS = "verdict", "dismissal", "hears"
 NEEDED = "needed"  # the topic by which a host that has left asks whether its disk may go
 _PING_S, _LOOK_S = 0.5, 0.1
-
-
-class Need(Struct):
-    """A host's answer to one that has left. One that is out of the run itself gives none."""
-
-    is_whole: bool  # else it lacks copies or votes, or is leaving too
-    is_catching_up: bool = False
 
 
 class Parting:
@@ -43,7 +37,7 @@ class Parting:
         self._hosts, self._contacts, self._ledger, self._read = hosts, contacts, ledger, read
         self.dismissed_by: int | None = None  # the host that has made the folder
         self.is_needed = True  # its disk, as far as it has heard since it left
-        self.is_being_copied = False  # a host that is to take its place gets further
+        self.is_being_copied = False  # it is needed, and a host that catches up gets further
         self._dismissed = asyncio.Event()
         self._heard: int | None = None  # the host that it stands by for, if that has just answered
         contacts.handlers |= {_VERDICT: self._hear_verdict, _DISMISSAL: self._hear_dismissal}
@@ -51,20 +45,17 @@ class Parting:
         self._folder = folder
         self._look: asyncio.Future[None] | None = None
 
-    async def hand_over(self) -> None:
+    async def hand_over(self, kept: list[str]) -> None:
         """Go on voting until others have taken this host's votes, and have copies of its logs."""
         ledger, host = self._ledger, host_key(self._hosts.here)
         while True:
-            answers = await self._ask_needs()
-            needs = [need for need in answers if need]
-            self.is_being_copied = any(need.is_catching_up for need in needs)
+            neighbors = await self._ask_standings()
+            staying = [one for one in neighbors.values() if one]
+            self.is_needed = not is_dispensable(ledger, kept, neighbors)
+            self.is_being_copied = self.is_needed and any(one.is_catching_up for one in staying)
             voters = ledger.voters[-1]
-            staying = {writer.join.voter for writer in ledger.live()}.intersection(voters)
-            has_heirs = len(needs) == len(answers) >= KEEPERS - 1 and 2 * len(staying) > len(voters)
             is_voter = host in (voter.host for voter in voters) and voters != ledger.wanted_voters()
-            is_done = not is_voter and all(need.is_whole for need in needs)
-            self.is_needed = not (is_done and has_heirs)
-            if is_done:
+            if not is_voter and all(one.is_whole for one in staying):
                 return
             await asyncio.sleep(_LOOK_S)
             with suppress(OSError):
@@ -87,16 +78,17 @@ class Parting:
         if (maker := self.dismissed_by) is not None:
             await self._tell({*self._neighbors()} - {maker}, _DISMISSAL, maker)
 
-    async def _ask_needs(self) -> list[Need | None]:
-        answers = dict[int, Need | None].fromkeys(self._neighbors())
+    async def _ask_standings(self) -> dict[str, Standing | None]:
+        answers: dict[str, Standing | None] = {}
 
         async def ask(index: int) -> None:
+            answers[host_key(index)] = None
             with suppress(OSError):
                 answer = await self._contacts.call(index, Call(NEEDED, b""))
-                answers[index] = msgpack.decode(answer, type=Need | None)
+                answers[host_key(index)] = msgpack.decode(answer, type=Standing | None)
 
-        await each(list(answers), ask)
-        return list(answers.values())
+        await each(self._neighbors(), ask)
+        return answers
 
     async def _attend(self, senior: int, wait_s: float) -> None:
         now = asyncio.get_running_loop().time

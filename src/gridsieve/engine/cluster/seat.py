@@ -25,13 +25,14 @@ from gridsieve.engine.cluster.inputs import Inputs
 from gridsieve.engine.cluster.joining import Joining
 from gridsieve.engine.cluster.log_reader import LogReader
 from gridsieve.engine.cluster.loop import Job, Loop, Tasks
-from gridsieve.engine.cluster.parting import NEEDED, Need, Parting
+from gridsieve.engine.cluster.parting import NEEDED, Parting
 from gridsieve.engine.cluster.stores import open_store
 from gridsieve.errors import InputError, MachineError, Superseded
 from gridsieve.ledger.entries import Entry, Order, Start, Takeover, Verdict
 from gridsieve.ledger.log import Report
 from gridsieve.ledger.member import Duty, Member, Settings
 from gridsieve.ledger.proof import read
+from gridsieve.ledger.repair import Standing
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import Name
 from gridsieve.ledger.transport import TIMEOUT_S, Call
@@ -333,10 +334,11 @@ class Seat:
         """
         assert self._running is not None
         deadline, self.is_leaving = time.monotonic() + wait_s, True
+        kept = self._on_loop(self._disks.repair.logs_to_keep) if self._disks else []
         self._on_loop(self.member.leave)
         self._running.is_done(wait_s)
         if self._disks is not None and not self.ledger.is_live(self.writer):
-            with closing(self.loop.start(self._parting.hand_over())) as handing_over:
+            with closing(self.loop.start(self._parting.hand_over(kept))) as handing_over:
                 is_done = handing_over.is_done(max(_TICK_S, deadline - time.monotonic()))
                 if not is_done and self._parting.is_being_copied:
                     note("this host stays until another has copied the logs on its disk")
@@ -489,9 +491,7 @@ class Seat:
         await self._read()
         if not self._ledger.is_live(self.contacts.writer) or (disks := self._disks) is None:
             return msgpack.encode(None)
-        if self.is_leaving:
-            return msgpack.encode(Need(is_whole=False))
-        return msgpack.encode(Need(disks.repair.is_whole(), disks.repair.is_catching_up()))
+        return msgpack.encode(Standing(False) if self.is_leaving else disks.repair.standing())
 
 
 def _has_placed(entries: list[Entry]) -> bool:

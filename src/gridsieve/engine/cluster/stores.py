@@ -1,6 +1,5 @@
 """Which store a run has: the one of ``--store``, the hosts' own disks, or the run folder."""
 
-import asyncio
 import os
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -18,8 +17,6 @@ from gridsieve.ledger.log import Spool
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import OWN_FOLDER, SHARED, Name, Store, Voter
 from gridsieve.records.mirror import Mirror
-
-_REPAIR_S, _LOOKS = 1.0, 5
 
 
 class Opened(NamedTuple):
@@ -86,18 +83,7 @@ async def open_store(
     contacts.vote = store.answer
     exits.push_async_callback(store.close)
     exits.callback(setattr, contacts, "vote", None)
-    (await exits.enter_async_context(Tasks())).start(_keep_repairing(store, ledger))
+    (await exits.enter_async_context(Tasks())).start(store.repair.run())
     return Opened(
         Mirror(folder, store), FolderSpool(folder / SPOOL), me, "the hosts' folders", store
     )
-
-
-async def _keep_repairing(store: HostsStore, ledger: Ledger) -> None:
-    """Sooner once a host has come or gone, as one that leaves waits for it."""
-    while True:
-        regrouped = ledger.regrouped
-        await store.repair.run()
-        for _ in range(_LOOKS):
-            await asyncio.sleep(_REPAIR_S / _LOOKS)
-            if ledger.regrouped != regrouped or store.repair.is_catching_up():
-                break
