@@ -4,6 +4,8 @@
 and lists of imported and opened files for each run of a sweep. Each way of reading that it missed was a wrong answer: one run had two versions of a module, hosts with different data gave one verdict,
 a sweep mixed results, and a generator at a file's top level made the rows depend on `--workers`. Eleven known issues were of this kind. [The old design](data-is-what-is-read.md) is kept here for its reasons.
 
+[Programs now run in place](programs-run-in-place.md), so what this entry says of handing back is history.
+
 Now the files are copied once, and the code reads the copy. An edit is then harmless, and need not be noticed.
 
 ## How the code gets at the copy

@@ -1,9 +1,11 @@
 """What tests of every area share."""
 
+import os
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -23,6 +25,7 @@ settings.register_profile("gridsieve", deadline=None, derandomize=True, database
 settings.load_profile("gridsieve")
 # Each worker would spin a thread on every core for tiny matrices. Commands keep their default.
 threadpool_limits(1, "blas")
+os.environ["XDG_STATE_HOME"] = os.path.join(tempfile.gettempdir(), f"gridsieve-tests-{os.getuid()}")
 
 SHARED = next(processes.marks)  # of what a fixture for several tests starts
 SMALL = """

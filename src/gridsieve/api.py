@@ -53,6 +53,7 @@ class Run:
 
     folder: Path
     verdict: Verdict = field(repr=False)
+    is_own: bool = field(default=False, repr=False, compare=False)  # made here, and not opened
     _absolute: Path = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
@@ -215,7 +216,7 @@ def run(
         verdicts=verdicts,
     )
     given = verdicts.on(folder)
-    result = Run(folder, given) if given else open_run(folder, workers=workers)
+    result = Run(folder, given or open_run(folder, workers=workers).verdict, is_own=True)
     result.save()
     if out is not None if report is None else report:
         result.report(workers=workers)
@@ -274,11 +275,14 @@ def start(
 
     roles = agents if isinstance(agents, Mapping) else dict.fromkeys(agents, "liar")
     conclude = partial(_concluded, report=out is not None if report is None else report)
-    return Simulation(resolve(scenario), roles, temporary.folder(out), conclude)
+    resolved = resolve(scenario)
+    if isinstance(scenario, str | Path):
+        resolved = recording.repeated(resolved, scenario)
+    return Simulation(resolved, roles, temporary.folder(out), conclude)
 
 
 def _concluded(folder: Path, *, report: bool, workers: int | None = None) -> Run:
-    result = open_run(folder, workers=workers)
+    result = Run(folder, open_run(folder, workers=workers).verdict, is_own=True)
     result.save()
     if report:
         result.report(workers=workers)

@@ -7,6 +7,7 @@ from statistics import median, stdev
 import pytest
 
 import gridsieve
+from gridsieve.attacks import Attack
 from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import HIJACKED, SUSPECT, Finding
 from gridsieve.engine.virtual import rehearsal
@@ -308,3 +309,16 @@ def test_an_injected_stealth_is_rehearsed_against_a_slow_detector_that_counts_it
     done = gridsieve.open_run(shell.folder / "o")
     assert not done.verdict.inconclusive and done.verdict.liars[0].fate == "unnoticed"
     assert 0.002 < done.scenario.events[-1].options["sizes"]["isle"][1] < 0.02
+
+
+def test_an_attack_may_keep_a_setpoint_of_its_own():
+    class Creep(Attack):
+        def start(self):
+            self.setpoint = 1.02
+
+        def command(self):
+            self.setpoint += 0.005
+            return self.setpoint
+
+    plant = run([HIJACK | {"at": 10, "attack": Creep}], rounds=30).frame("plant")
+    assert plant.query("node == 'i/1'").setpoint.max() == pytest.approx(1.12, abs=0.006)

@@ -2,6 +2,8 @@
 
 import os
 import pickle
+import random
+import signal
 import sys
 
 import gymnasium.utils.env_checker
@@ -12,6 +14,8 @@ import gridsieve
 from gridsieve import InputError, SimulatorError
 from gridsieve.control.screened import Screened
 from gridsieve.environments import Grid
+from gridsieve.plant.custom import CustomPlant, Outputs
+from gridsieve.scenario import to_dict
 
 ISLANDS = [{"name": name, "controllers": 6, "degree": [3, 4]} for name in ("isle", "other")]
 CRASH = {"at": 30, "until": 40, "do": "crash", "nodes": ["isle/3"]}
@@ -156,3 +160,145 @@ def test_copies_play_the_same_episodes_only_after_the_same_seed():
     for seed, are_alike in (None, False), (5, True), (None, True):
         one, other = (tuple(copy.reset(seed=seed)[0]) for copy in copies)
         assert (one == other) == are_alike
+
+
+NOISY = """
+import random
+from gridsieve.control.screened import Screened
+GAIN = {}
+class Noisy(Screened):
+    def steer(self, own, message):
+        return super().steer(own, message) + GAIN * random.random()
+"""
+
+
+@pytest.mark.parametrize("is_class", [False, True], ids=["a file", "a class"])
+def test_the_same_files_and_seed_give_the_rows_of_run_also_after_an_edit(tmp_path, is_class):
+    for gain in (1e-4, 2e-4):
+        (tmp_path / "noisy.py").write_text(NOISY.format(gain))
+        exec(NOISY.format(gain), names := {})
+        policy = names["Noisy"] if is_class else f"{tmp_path}/noisy.py:Noisy"
+        scenario, state = gridsieve.build(SCENARIO, rounds=45, policy=policy), random.getstate()
+        _, stepped = played(lambda _: {}, scenario)
+        assert random.getstate() == state
+    whole = gridsieve.run(scenario, engine="virtual", workers=1)
+    assert stepped.frame("plant").equals(whole.frame("plant"))
+
+
+def test_a_file_that_ends_its_process_fails_the_run_and_spares_the_caller(tmp_path):
+    dies = NOISY.format(0).replace("GAIN * random.random()", "(own.round == 9 and exit_now(1))")
+    (tmp_path / "dies.py").write_text(f"from os import _exit as exit_now{dies}")
+    scenario = gridsieve.build(SHORT, policy=f"{tmp_path}/dies.py:Noisy")
+    with pytest.raises(SimulatorError, match="isle: its process exited with status 1"):
+        played(lambda _: {}, scenario, agents={"isle/1": "detector", "isle/2": "liar"})
+
+
+def test_discard_removes_its_own_folder_whatever_the_working_one_is_by_then(tmp_path, monkeypatch):
+    (other := tmp_path / "old/run").mkdir(parents=True)
+    monkeypatch.chdir(tmp_path)
+    simulation = gridsieve.start(SHORT, "run")
+    monkeypatch.chdir(other.parent)
+    simulation.discard()
+    assert other.exists() and not (tmp_path / "run").exists()
+
+
+def test_ctrl_c_comes_between_two_rounds_and_loses_none():
+    class Interrupted(Screened):
+        def steer(self, own, message):
+            if (own.round, self.site.index) == (20, 2):
+                signal.raise_signal(signal.SIGINT)
+            return super().steer(own, message)
+
+    simulation = gridsieve.start(gridsieve.build(SHORT, policy=Interrupted))
+    with pytest.raises(KeyboardInterrupt):
+        while True:
+            simulation.step()
+    simulation.step()
+    assert simulation.round == simulation.finish().verdict.rounds_run == 22
+
+
+def test_a_mark_on_a_neighbor_that_has_long_been_silent_counts_too():
+    def accuse(simulation):
+        return {near: {"isle/3": "hijacked"}} if simulation.round == 250 else {}
+
+    near = Grid(SHORT, "isle/3").episodes.simulation.neighbors("isle/3")[0]
+    away = SHORT | {"rounds": 260, "event": [CRASH | {"at": 220, "until": 255}]}
+    _, run = played(accuse, away, agents={near: "detector"})
+    assert run.verdict.false_isolations == 1
+
+
+def test_a_node_whose_program_screens_takes_no_detector():
+    program = {"nodes": ["isle/0"], "command": ["true"], "screens": True}
+    scenario = SHORT | {"control": {"policy": "average"}, "program": [program]}
+    with pytest.raises(InputError, match="runs a program that screens"):
+        gridsieve.start(scenario, agents={"isle/0": "detector"})
+
+
+def test_its_comparison_has_what_the_liar_did_and_a_detectors_is_refused():
+    push = {"isle/3": {"setpoint": 0.05}}
+    _, run = played(lambda _: push, SHORT | {"event": []}, agents=["isle/3"])
+    assert gridsieve.compare(run, workers=1).voltage.per_unit > 0.005
+    _, run = played(lambda _: push, SHORT, agents={"isle/3": "liar", "isle/1": "detector"})
+    with pytest.raises(InputError, match="it was stepped"):
+        gridsieve.compare(run)
+
+
+@pytest.mark.parametrize("is_written_out", [False, True])
+def test_each_episodes_seed_draws_its_liar_on_the_same_grid(is_written_out):
+    lie = {"at": 1, "do": "hijack", "island": "isle", "count": 1, "attack": "constant", "share": 0}
+    scenario = {"rounds": 3, "island": ISLANDS[:1], "event": [lie]}
+    if is_written_out:
+        scenario["island"] = to_dict(gridsieve.build(scenario))["island"]
+    grid, ran = Grid(scenario, "isle/0", "detector"), []
+    for seed in range(5):
+        grid.reset(seed=seed)
+        ran.append(grid.episodes.simulation.finish().scenario)
+    assert len({one.events[0].nodes[0] for one in ran}) > 1
+    assert all(one.islands[0].links == ran[0].islands[0].links for one in ran)
+
+
+PAIRS = [["x", "y"], ["y", "z"], ["z", "x"]]
+RING = {
+    "name": "a",
+    "volts": 400,
+    "buses": [{"name": name, "rating_kw": 20, "load_a": 20} for name in "xyz"],
+    "lines": [{"from": a, "to": b, "ohm": 0.05} for a, b in PAIRS],
+    "links": PAIRS,
+}
+
+
+def test_each_episode_closes_its_plant():
+    steps = []
+
+    class Flat(CustomPlant):
+        last = None
+
+        def step(self, inputs):
+            self.last = inputs.round
+            return Outputs([392.0] * 3, [20.0] * 3, [0.0] * 3)
+
+        def close(self):
+            steps.append(self.last)
+
+    grid = Grid({"rounds": 5, "island": [RING | {"plant": Flat}]}, "a/x", "detector")
+    for seed in range(2):
+        grid.reset(seed=seed)
+        while not grid.step([0, 0])[3]:
+            pass
+    grid.close()
+    assert steps.count(4) == 2
+
+
+def test_the_reward_leaves_meters_out_of_the_mean_voltage():
+    island = RING | {
+        "buses": [*RING["buses"], {"name": "far", "load_a": 30}],
+        "lines": [*RING["lines"], {"from": "x", "to": "far", "ohm": 0.5}],
+        "meters": [{"name": "m", "bus": "far"}],
+        "links": [*PAIRS, ["m", "x"], ["m", "y"]],
+    }
+    simulation = gridsieve.start({"rounds": 5, "island": [island]}, agents={"a/x": "detector"})
+    while not simulation.is_over:
+        simulation.step()
+    error = simulation.voltage_error("a/x")
+    last = simulation.finish().frame("plant").query("round == 4 and node != 'a/m'")
+    assert error == pytest.approx(abs(last.voltage.mean() - 1), abs=1e-5)

@@ -348,6 +348,19 @@ def test_a_rig_stays_reserved_while_the_launcher_stands_in(shell, bench):
         keeper.kill()
 
 
+def test_no_signal_to_the_whole_job_ends_the_keeper(shell, bench):
+    from gridsieve.firmware import loan
+
+    scenario = gridsieve.load(shell.folder / "rig.toml", overrides={"rig.port": bench.port})
+    stands_in = mock.patch.object(loan, "_put_back", lambda *_, in_doubt: "the keeper has died")
+    with stands_in, loan.borrowed(scenario, scenario.rig):
+        children = psutil.Process().children()
+        (keeper,) = (one for one in children if loan.__name__ in "".join(one.cmdline()))
+        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+            keeper.send_signal(number)
+    assert not keeper.is_running()
+
+
 def test_a_second_run_asks_nothing_of_a_rig_that_is_taken(shell, gateway):
     from gridsieve.firmware import loan
 

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from machine_share import free_port
 
 import gridsieve
@@ -32,20 +33,46 @@ broker.wait_for_disconnect()
 """
 
 
-def test_each_federate_gets_the_others_values_and_the_federation_ends(shell):
+def federate(shell, partner=CHARGERS, loads="chargers/load_w", expect=0):
     address = f"127.0.0.1:{free_port()}"  # the broker takes the next one too
     (island,) = gridsieve.load("case-a").islands
-    words = sys.executable, "-c", CHARGERS, address, island.name
+    words = sys.executable, "-c", partner, address, island.name
     with subprocess.Popen(words, cwd=shell.folder, stdout=subprocess.PIPE, text=True) as other:
         try:
             other.stdout.readline()
-            options = f'{{broker="{address}", loads="chargers/load_w"}}'
+            options = f'{{broker="{address}", loads="{loads}"}}'
             plant = f"island.plant={EXAMPLE}:Federate", "--set", f"island.plant_options={options}"
-            short = "--rounds", 100, "--set", "event=[]", "--no-report"
-            shell("run", "case-a", "--engine", "virtual", "--out", "o", *short, "--set", *plant)
-            other.communicate(timeout=60)
+            short = "--rounds", 100, "--set", "event=[]", "--no-report", "--set", *plant
+            done = shell("run", "case-a", "--engine=virtual", "--out=o", *short, expect=expect)
+            if not expect:
+                other.communicate(timeout=60)
         finally:
             other.kill()
+    return done.stderr
+
+
+LEAVES = "own.disconnect(); broker.wait_for_disconnect(); sys.exit()\nloads.publish"
+
+
+@pytest.mark.parametrize(
+    ("given", "words"),
+    [
+        ({"partner": CHARGERS.replace("loads.publish", LEAVES)}, "chargers has left"),
+        ({"partner": CHARGERS.replace('"W"', '"hp"')}, "is in hp, not in W"),
+        ({"loads": "nobody/load_w"}, "no federate publishes nobody/load_w"),
+    ],
+    ids=["a partner that leaves", "another unit", "no publisher"],
+)
+def test_loads_that_are_not_simulated_fail_the_run(shell, given, words):
+    assert words in federate(shell, **given, expect=3)
+
+
+@pytest.mark.parametrize(
+    "partner", [CHARGERS, CHARGERS.replace('"W"', '"kW"').replace("100.0", "0.1")], ids=["W", "kW"]
+)
+def test_each_federate_gets_the_others_values_and_the_federation_ends(shell, partner):
+    federate(shell, partner)
+    (island,) = gridsieve.load("case-a").islands
     volts = float((shell.folder / "volts").read_text())
     assert abs(volts / island.volts - 1) < 0.05
     own = gridsieve.open_run(shell.folder / "o").frame("own_loads")

@@ -54,6 +54,10 @@ def unit(tmp_path_factory):
     with zipfile.ZipFile(folder / "clock.fmu", "w") as file:
         file.write(folder / "clock.so", f"binaries/{fmpy.platform_tuple}/clock.so")
         file.writestr("modelDescription.xml", DESCRIPTION)
+    with zipfile.ZipFile(folder / "python.fmu", "w") as file:
+        file.write(folder / "clock.so", f"binaries/{fmpy.platform_tuple}/clock.so")
+        tool = 'generationTool="PythonFMU3 0.3" modelName'
+        file.writestr("modelDescription.xml", DESCRIPTION.replace("modelName", tool))
     return folder / "clock.fmu"
 
 
@@ -85,12 +89,17 @@ WHOLE = {f"setpoint_v[{at}]": f"inputs[{at}]" for at in (1, 2, 3)}
     ids=["returns early", "warns", "has a short step"],
 )
 def test_it_gets_to_each_round(unit, parameters, times):
+    unit = unit.with_name("python.fmu") if "warns" in parameters else unit
     assert next(shown(unit, WHOLE, **parameters)) == pytest.approx(times)
 
 
 @pytest.mark.parametrize(
     ("parameters", "words"),
-    [({"internal_s": 0.05}, "at 0 s after a step to 0.01 s"), ({"longest_s": 0}, "stuck at 0 s")],
+    [
+        ({"internal_s": 0.02, "warns": 1}, "at 0 s after"),
+        ({"internal_s": 0.05}, "at 0 s after a step to 0.01 s"),
+        ({"longest_s": 0}, "stuck at 0 s"),
+    ],
 )
 def test_or_else_it_fails(unit, parameters, words):
     with pytest.raises(gridsieve.SimulatorError, match=words):

@@ -18,9 +18,7 @@ from plug_in_scripts import ENGINES
 import gridsieve
 from gridsieve import plugins
 from gridsieve.plugins import copy
-from gridsieve.plugins.copy import Copy
-from gridsieve.plugins.named import Role, Wanted
-from gridsieve.runner import recording
+from gridsieve.runner import recording, trust
 
 RUN = "run", "small.toml", "--out", "o", "--no-report", "--rounds", 80
 SWEEP = "sweep", "small.toml", "--out", "o", "--no-figures", "--rounds", 40, "--workers", 1
@@ -133,34 +131,66 @@ def test_an_edit_of_data_that_native_code_reads_leaves_no_verdict(shell, engine)
     assert "data has changed since" in shell(*RUN, *CRASH, *MINE, *given, expect=3).stderr
 
 
-READS_BY_ITSELF = (
-    "cat data >> seen; read _; echo ready; "
-    "while read round _ now _; do "
-    "[ $round = 5 ] && sed -i s,one,two, data; echo $round $now; done"
-)
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names it")
-@pytest.mark.parametrize(
-    "given",
-    [
-        MINE,
-        (
-            "--set",
-            f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(READS_BY_ITSELF)}]}}]",
-        ),
-    ],
-    ids=["native code", "a program"],
-)
-def test_also_if_nothing_names_that_data(shell, given):
+def test_also_if_nothing_names_that_data(shell):
     """Without a sandbox, the run cannot tell it from a file that nobody has read."""
     write(shell, value=NATIVE)
-    with shell.start(*RUN, *CRASH, *given, "--engine", "virtual") as run:
+    with shell.start(*RUN, *CRASH, *MINE, "--engine", "virtual") as run:
         said = run.communicate()[1]
     seen = (shell.folder / "seen").read_text()
     assert "one" in seen, said
     if "two" in seen and "data has changed since" not in said:
         pytest.fail("the run has mixed two versions")
+
+
+def test_or_if_a_program_has_it_within_a_word(shell):
+    write(shell)
+    script = (
+        "cat <data >>seen; read _; echo ready; while read round _ now _; do "
+        "[ $round = 5 ] && sed -i s,one,two, data; echo $round $now; done"
+    )
+    given = f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(script)}]}}]"
+    said = shell(*RUN, *CRASH, "--set", given, "--engine", "virtual", expect=3).stderr
+    assert "data has changed since" in said and held_by(shell) == {"data"}
+
+
+@pytest.mark.parametrize(
+    ("top", "value"),
+    [
+        ("open('data').close()", NATIVE),
+        ("", "os.read(os.open('data', 0), 9).decode()"),
+        ("", "os.system('cp data data~; mv data~ data') or open('data').read()"),
+    ],
+    ids=["native code after Python", "a descriptor", "a process's answer"],
+)
+def test_or_if_it_is_read_past_the_copy(shell, top, value):
+    write(shell, top, value=value)
+    given = "--set", "control.options.table=data", "--engine", "virtual"
+    assert "data has changed since" in shell(*RUN, *CRASH, *MINE, *given, expect=3).stderr
+
+
+def test_a_file_that_keeps_changing_between_reads_is_somebodys_answer(shell):
+    """As when a solver that runs all along writes it."""
+    steer = """
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        libc = ctypes.CDLL(None)
+        libc.write(answer := libc.creat(b"data", 0o644), b"0" * own.round, own.round)
+        libc.close(answer), open("data").close()
+"""
+    write(shell)
+    given = "--set", "control.options.answer=data"
+    with open(shell.folder / "mine.py", "a") as file:
+        file.write(steer)
+    said = shell(*RUN, *MINE, *given, "--engine", "virtual", expect=3).stderr
+    assert "data has changed since" in said
+
+
+def test_libraries_that_have_kept_pythons_open_read_the_copy_too(shell):
+    value = "(numpy.loadtxt('data', str).item(), linecache.updatecache('data')[0].strip())"
+    write(shell, "import linecache, numpy", value=value)
+    shell(*RUN, *CRASH, *MINE, "--engine", "virtual")
+    assert_only_the_first_was_seen(shell, 7 * 2)
 
 
 def test_and_ends_a_sweep_without_that_run(shell):
@@ -243,15 +273,61 @@ def program(shell, words, module="fw/gains.py"):
     ],
 )
 def test_a_programs_restart_runs_the_first_build_and_its_logs_lose_nothing(shell, words, engine):
-    shell(*RUN, *CRASH, *program(shell, words), "--engine", engine)
+    shell(*RUN, *CRASH, *program(shell, words), "--set", 'files=["data"]', "--engine", engine)
     assert_only_the_first_was_seen(shell, 2 * 3)
     assert (shell.folder / "log").read_text().split() == ["earlier", "line", "line"]
     beside = "beside" if words == ["./link"] else "fw/beside"
     assert (shell.folder / beside).read_text().split() == ["line", "line"]
 
 
+def test_an_edited_argument_that_is_not_listed_may_be_its_own_and_leaves_no_verdict(shell):
+    given = program(shell, ["./fw/main.py"])
+    said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
+    assert "data has changed since" in said
+
+
+SAVES = """
+import os, sys
+os.chdir(os.path.dirname(__file__)); os.umask(0o077)
+log = open(sys.argv[2], "w")
+input(); print("ready", flush=True)
+for line in sys.stdin:
+    round, _, now, *_ = line.split()
+    for name in "result", sys.argv[1]:
+        with open("draft", "w") as draft: draft.write(round)
+        os.replace("draft", name)
+    print(round, file=log)
+    print(round, now, flush=True)
+os.makedirs("made", exist_ok=True); os.remove("lock")
+"""
+
+
+def test_what_a_program_writes_lands_as_it_would_without_gridsieve(shell):
+    (shell.folder / "fw.py").write_text(SAVES)
+    for name in "result", "state", "log", "lock":
+        (shell.folder / name).write_text("of an earlier run")
+    command = json.dumps([sys.executable, "fw.py", "state", "log"])
+    given = "--set", f'program=[{{nodes=["isle/1"],command={command}}}]'
+    shell(*RUN, *CRASH, *given, "--engine", "virtual")
+    for path in shell.folder / "result", shell.folder / "state":
+        assert (path.read_text(), path.stat().st_mode & 0o777) == ("79", 0o600)
+    assert (shell.folder / "log").read_text().split() == [*map(str, range(50, 80))]
+    assert (shell.folder / "made").is_dir() and not (shell.folder / "lock").exists()
+
+
+def test_what_an_edited_program_writes_beside_its_copy_is_kept_and_named(shell, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(shell.folder))
+    given = *program(shell, ["./fw/main.py"]), "--set", 'files=["data"]'
+    script = shell.folder / "fw/main.py"
+    script.write_text(script.read_text().replace("/beside", "/{os.getpid()}.txt"))
+    said = shell(*RUN, *CRASH, *given, "--engine", "virtual").stderr
+    assert Path(said.partition("has written ")[2].split()[0]).read_text() == "line\n"
+
+
 @pytest.mark.parametrize("engine", ENGINES)
-def test_nor_when_the_command_is_killed(shell, engine, monkeypatch, tmp_path_factory):
+def test_a_programs_logs_lose_nothing_when_the_command_is_killed(
+    shell, engine, monkeypatch, tmp_path_factory
+):
     monkeypatch.setenv("TMPDIR", str(temporary := tmp_path_factory.mktemp("temporary")))
     given = *program(shell, ["./fw/main.py"]), "--rounds", 100_000, "--engine", engine
     with shell.start(*RUN, *given, start_new_session=True) as run:
@@ -283,31 +359,11 @@ def test_nor_when_the_power_fails_and_takes_the_temporary_folder(
     assert (log.read_text().split(), beside.read_text().split()) == (["earlier", "line"], ["line"])
 
 
-def test_only_what_has_grown_is_handed_back_before_the_end(tmp_path):
-    (root := tmp_path / "copy").mkdir()
-    copy, names = Copy(root), ["log", "state", "scratch"]
-    for name in names[:2]:
-        (tmp_path / name).write_text("old ")
-        copy.take(Wanted(str(tmp_path / name), Role.NAMED))
-    copy.fill_mirror()
-    log, state, scratch = (Path(f"{copy.mirror}{tmp_path}", name) for name in names)
-
-    def handed(is_last):
-        copy.hand_back(is_last)
-        return [path.exists() and path.read_text() for path in map(tmp_path.joinpath, names)]
-
-    log.write_text("old a"), state.write_text("anew, and longer"), scratch.write_text("x")
-    assert handed(False) == handed(False) == ["old a", "old ", "x"]
-    (tmp_path / "log").write_text("old a, another host's, ")
-    log.write_text("old ab"), scratch.unlink()
-    assert handed(True) == handed(True) == ["old a, another host's, b", "anew, and longer", False]
-
-
 @pytest.mark.parametrize(
     "words", [[sys.executable, "fw/main.py"], [sys.executable, "-m", "fw.main"]]
 )
 def test_an_edit_of_a_module_that_it_takes_from_the_working_folder_leaves_no_verdict(shell, words):
-    given = program(shell, words, "gains.py")
+    given = *program(shell, words, "gains.py"), "--set", 'files=["data"]'
     said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
     assert ".py has changed since" in said
 
@@ -332,8 +388,13 @@ def held_by(shell, folder="o"):
 
 @pytest.mark.parametrize("engine", ENGINES)
 def test_a_run_folder_holds_what_was_named_and_no_secret(shell, engine):
-    write(shell, "import gains; open('token').read(); open('.env').read()", "import lab.late")
-    for name in "token", ".env", "id_rsa", "unused.py", "model/a", "model/.git/config", "notes/b":
+    write(
+        shell,
+        "import gains; open('token').read(); open('.env').read(); open('key.py').read()",
+        "import lab.late",
+    )
+    hidden = ".env", "model/.git/config"
+    for name in "token", "key.py", "id_rsa", "unused.py", "model/a", "notes/b", *hidden:
         (shell.folder / name).parent.mkdir(parents=True, exist_ok=True)
         (shell.folder / name).write_text("secret")
     with (shell.folder / "large").open("wb") as large:
@@ -358,7 +419,7 @@ def test_the_stored_copy_runs_once_the_originals_are_gone(shell, tmp_path_factor
     monkeypatch.chdir(tmp_path_factory.mktemp("reader"))
     first = gridsieve.open_run(shutil.move(shell.folder / "o", "o"))
     shutil.rmtree(shell.folder)
-    with plugins.stored(first.folder):
+    with trust.stored(first.folder, trust_code=True):
         recording.record(first.scenario, Path("again"), engine="virtual")
     again = gridsieve.open_run("again")
     assert again.table("scores").num_rows and again.table("scores") == first.table("scores")
@@ -419,3 +480,19 @@ def test_a_library_that_pip_has_put_into_a_target_folder_is_imported_and_not_cop
     shell(*RUN, *MINE, "--engine", "virtual")
     with zipfile.ZipFile(shell.folder / "o" / "code.zip") as kept:
         assert not [name for name in kept.namelist() if "gains" in name]
+
+
+@pytest.mark.serial
+def test_a_resume_is_refused_after_an_edit_of_a_file_that_was_read_late(shell):
+    write(shell)
+    late = "own.round == 3 and open('data').close() or own.round >= 100"
+    mine = shell.folder / "mine.py"
+    mine.write_text(mine.read_text().replace("own.round >= 5", f"({late})").replace("sed -i", ":"))
+    words = *RUN, *MINE, "--rounds", 100_000, "--resume", "--timeout", 60
+    with shell.start(*words) as run:
+        while run.poll() is None and not (shell.folder / "edited").exists():
+            time.sleep(0.05)
+        run.terminate()
+        run.communicate()
+    (shell.folder / "data").write_text("two")
+    assert "another version of data" in shell(*words, expect=2).stderr

@@ -1,15 +1,14 @@
 """A judge goes on from a checkpoint in the log, and still comes to the verdict of ``verify``."""
 
-import os
-import pickle
-
 import pytest
 from follow_rigs import Host, checkpoint_each_step, frames_of
 from log_rigs import life, pair
+from msgspec import msgpack
 from msgspec.structs import replace
 from test_follower import assert_as_gathered, encoded
 
 from gridsieve import judge
+from gridsieve.errors import InputError
 from gridsieve.gathering import checkpoints
 from gridsieve.judge import progress
 from gridsieve.judge.assumptions import Coverage
@@ -123,20 +122,16 @@ def test_a_new_owner_awaits_the_earlier_span_and_goes_on_from_a_checkpoint(tmp_p
     assert_as_gathered(host, plan)
 
 
-def test_a_checkpoint_can_call_nothing_outside_the_judge(tmp_path):
-    class Call:
-        def __reduce__(self):
-            return os.mkdir, (str(tmp_path / "made"),)
-
-    with pytest.raises(pickle.UnpicklingError):
-        progress.loads(pickle.dumps(Call()), None)
+@pytest.mark.parametrize("kind", ["record", "object"])
+def test_a_checkpoint_can_call_nothing_outside_the_judge(tmp_path, kind):
+    forged = [kind, 0, "logging", "FileHandler", {"filename": str(tmp_path / "made")}]
+    with pytest.raises(InputError, match="no part of a judge"):
+        progress.loads(msgpack.encode(forged), None)
     assert not (tmp_path / "made").exists()
 
 
 def test_nor_can_it_alter_the_judges_of_other_runs(monkeypatch):
     monkeypatch.setattr(Coverage, "see", see := Coverage.see)
-    named = b"cgridsieve.judge.assumptions\nCoverage\n"
-    change = pickle.dumps((None, {"see": 0}), 2)[2:-1] + pickle.BUILD
-    with pytest.raises(pickle.UnpicklingError):
-        progress.loads(named + change + pickle.STOP, None)
+    forged = ["object", 0, Coverage.__module__, "Coverage", {"see": 0}]
+    assert progress.loads(msgpack.encode(forged), None).see == 0
     assert Coverage.see is see

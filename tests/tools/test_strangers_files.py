@@ -6,7 +6,6 @@ import re
 import shutil
 import sqlite3
 import struct
-import sys
 import tarfile
 import time
 import tracemalloc
@@ -328,27 +327,27 @@ def test_so_do_a_kept_verdict_and_a_checkpoint(tmp_path):
     assert inflate(zlib.compress(large := bytes(2**25 + 1)), "it") == large
 
 
-def test_a_checkpoint_that_makes_many_arrays_of_the_same_bytes_is_refused(monkeypatch):
-    class Copy:
-        def __reduce__(self, data=bytes(2**20)):
-            return progress._array, (data, "u1", (len(data),))
-
-    monkeypatch.setattr("gridsieve.system.unpacking._FREE_BYTES", 2**20)
-    with pytest.raises(InputError, match="unpacked, it is larger"):
-        progress.loads(pickle.dumps([Copy() for _ in range(120)]), None)
+def test_a_checkpoint_cannot_make_many_arrays_of_the_same_bytes():
+    first = ["array", 0, bytes(2**20), "u1", [2**20]]
+    more = [["array", at, ["same", 0], "u1", [2**20]] for at in range(1, 120)]
+    with pytest.raises(InputError, match="is damaged"):
+        progress.loads(msgspec.msgpack.encode(["tuple", [first, *more]]), None)
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 15),
-    strict=True,
-    raises=AssertionError,
-    reason="pickle makes room up to any index",
+@pytest.mark.parametrize(
+    "forged",
+    [
+        b"N" + pickle.LONG_BINPUT + struct.pack("<I", 2**22) + b".",
+        msgspec.msgpack.encode(["array", 0, b"", "u1", [2**32]]),
+        b"\x91" * 10**5,
+    ],
+    ids=["a pickle", "a shape", "depth"],
 )
-def test_a_checkpoint_of_a_few_bytes_takes_little_memory():
+def test_a_checkpoint_of_a_few_bytes_takes_little_memory(forged):
     tracemalloc.start()
     try:
-        with suppress(InputError, pickle.UnpicklingError):
-            progress.loads(b"N" + pickle.LONG_BINPUT + struct.pack("<I", 2**22) + b".", None)
+        with pytest.raises(InputError, match="is damaged"):
+            progress.loads(forged, None)
         assert tracemalloc.get_traced_memory()[1] < 2**24
     finally:
         tracemalloc.stop()

@@ -63,7 +63,11 @@ def _within(folder: Path, name: str) -> Path:
 @click.option("--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default: DIR/export]")
 @click.option("--csv", is_flag=True, help="Also write the long tables as CSV, which is large.")
 @click.option(
-    "--run-code", is_flag=True, help="For a sweep: allow its plug-ins and programs to run."
+    "--trust-code",
+    "--run-code",
+    "run_code",
+    is_flag=True,
+    help="For a sweep: allow its plug-ins and programs to run.",
 )
 def export(folder: Path, out: Path | None, csv: bool, run_code: bool) -> Answer:
     """Write a labelled data set of a run or a sweep, and a run's tables as CSV."""
@@ -86,12 +90,14 @@ def export(folder: Path, out: Path | None, csv: bool, run_code: bool) -> Answer:
 @click.option(
     "--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default for a run: DIR/compare]"
 )
+@shell.trust_option
 @shell.overrides
 @shell.workers_option
 def compare(
     first: str,
     second: str | None,
     out: Path | None,
+    trust_code: bool,
     overrides: dict[str, object],
     workers: int | None,
 ) -> Answer:
@@ -110,7 +116,7 @@ def compare(
         source = api.load(first, overrides=overrides, notify=terminal.note)
         if out is None:
             raise InputError("--out is missing: the two runs of a scenario need a new folder")
-    result = comparison.compare(source, second, out=out, workers=workers)
+    result = comparison.compare(source, second, out=out, trust_code=trust_code, workers=workers)
     rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.labels]
     table = terminal.table(["", *(run.title for run in result.runs)], rows)
     settled = all(run.status != "inconclusive" for run in result.runs)

@@ -27,6 +27,7 @@ class Subclassed(Policy):
         self.keeps_messages = policy.keeps_messages
         self.quotes_truly = policy.quotes_truly
         self.is_users_detector = policy.is_users_detector
+        self.agents_mark = policy.agents_mark
         self._policy = policy
         self._attributes: dict[str, object] = getattr(policy, "__dict__", {})
 

@@ -1,6 +1,8 @@
 """A stepped run as a Gymnasium environment. It needs ``gridsieve[rl]``."""
 
 from collections.abc import Callable, Mapping, Sequence
+from copy import deepcopy
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,8 @@ from numpy.typing import NDArray
 from gridsieve import api
 from gridsieve.engine.virtual.agents import MARKS, Lie, Observation
 from gridsieve.runner.stepping import Simulation
+from gridsieve.scenario.files import locate, to_dict
+from gridsieve.scenario.model import Scenario
 
 Numbers = NDArray[Any]
 Reward = Callable[[Simulation[api.Run], str], float]
@@ -30,6 +34,30 @@ def _given_or_drawn(seed: int | None, seeds: np.random.Generator) -> int:
     return int(seeds.integers(1 << 31)) if seed is None else seed
 
 
+class _Seeded:
+    """A scenario for each seed. All have the first one's grid, on which the spaces depend."""
+
+    def __init__(self, source: api.Source) -> None:
+        self.first = api.resolve(source)
+        is_file = isinstance(source, str | Path)
+        self._source = locate(source).absolute() if is_file else deepcopy(source)  # type: ignore[arg-type]
+        self._folder = Path.cwd()
+
+    def of(self, seed: int) -> Scenario:
+        drawn = self._resolve(seed, {})
+        if [one.links for one in drawn.islands] == [one.links for one in self.first.islands]:
+            return drawn
+        tables = to_dict(self.first)
+        return self._resolve(
+            seed, {key: tables[key] for key in ("island", "series") if key in tables}
+        )
+
+    def _resolve(self, seed: int, overrides: dict[str, Any]) -> Scenario:
+        if isinstance(self._source, Mapping):
+            return api.build(self._source, self._folder, seed=seed, overrides=overrides)
+        return api.resolve(self._source, seed=seed, overrides=overrides)
+
+
 class Episodes(EzPickle):
     """Runs of one scenario, each with the seed that ``reset`` is given, in PettingZoo's terms."""
 
@@ -42,9 +70,10 @@ class Episodes(EzPickle):
     ) -> None:
         super().__init__(scenario, agents, reward, render_mode)
         self.render_mode = render_mode
-        self._scenario, self._agents, self._reward = api.resolve(scenario), agents, reward
+        self._scenario, self._agents, self._reward = _Seeded(scenario), agents, reward
         self._seeds: np.random.Generator | None = None  # until a reset, so no fork shares it
-        self.simulation = api.start(self._scenario, agents=agents)
+        self.simulation = api.start(self._scenario.first, agents=agents)
+        self.simulation.discard()  # it has told of the agents' neighbors
         self.possible_agents, self.agents = list(self.simulation.roles), list[str]()
         self.observation_spaces, self.action_spaces = {}, {}
         for agent, role in self.simulation.roles.items():
@@ -69,7 +98,7 @@ class Episodes(EzPickle):
         """Its first round passes without any action."""
         if seed is not None or self._seeds is None:
             self._seeds = np.random.default_rng(seed)
-        scenario = api.resolve(self._scenario, seed=_given_or_drawn(seed, self._seeds))
+        scenario = self._scenario.of(_given_or_drawn(seed, self._seeds))
         self.simulation.discard()
         self.simulation = api.start(scenario, agents=self._agents)
         self.agents = self.possible_agents.copy()

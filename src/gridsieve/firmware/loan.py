@@ -237,7 +237,7 @@ def _borrower(listener: socket.socket) -> socket.socket | None:
 
 def main() -> None:
     """The keeper. Its line to the plant ends with that process, however that ends."""
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
         signal.signal(number, signal.SIG_IGN)
     rig, found, descriptor = pickle.load(sys.stdin.buffer)
     listener = socket.socket(fileno=descriptor)

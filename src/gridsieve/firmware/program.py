@@ -27,7 +27,7 @@ from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.firmware import debugger
 from gridsieve.firmware.grace import GRACE_S, LOOK_S, Grace
-from gridsieve.plugins import fixing, view
+from gridsieve.plugins import fixing, programs
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
@@ -83,17 +83,20 @@ def start(
     return process
 
 
-def dismiss(programs: "list[Pipes]") -> None:
+def dismiss(running: "list[Pipes]") -> None:
     """The run is over: close their input, and give them time to write their files and exit."""
-    waits = {pipes: Grace(pipes.pid) for pipes in programs if pipes.near_ends}
-    for pipes in waits:
-        pipes.end_input()
-    while waits:
-        for pipes, grace in list(waits.items()):
-            if pipes.has_exited() or not grace.goes_on():
-                pipes.close()
-                del waits[pipes]
-        time.sleep(LOOK_S)
+    waits = {pipes: Grace(pipes.pid) for pipes in running if pipes.near_ends}
+    if not waits:
+        return
+    with programs.writing([word for pipes in waits for word in pipes.program.command]):
+        for pipes in waits:
+            pipes.end_input()
+        while waits:
+            for pipes, grace in list(waits.items()):
+                if pipes.has_exited() or not grace.goes_on():
+                    pipes.close()
+                    del waits[pipes]
+            time.sleep(LOOK_S)
 
 
 class ProgramAnswer(NamedTuple):
@@ -258,13 +261,23 @@ class ProgramProcess:
         self._round = -1
         self.screens = pipes.program.screens
         self._contacts = len(site.grid.contacts[site.index])
+        pids: list[int] = []
+        with programs.starting(pipes.program.command, pids) as command:
+            self._process = self._start(command)
+            pids.append(self._process.pid)
+            if pipes.is_debugged:
+                debugger.await_attached(self._process.pid, site.name)
+            self._exchange(-1, _greeting(site, pipes.program))
+
+    def _start(self, command: list[str]) -> "subprocess.Popen[bytes]":
+        pipes = self.pipes
         stdin, stdout, leash = pipes.far_ends
         keeper = subprocess.Popen(_KEEPER, stdin=leash, stdout=pipes.input, process_group=0)
         group = [keeper]
         self.close = weakref.finalize(self, _end, group, pipes)
         try:
-            self._process = subprocess.Popen(
-                view.command(pipes.program.command),
+            process = subprocess.Popen(
+                command,
                 stdin=stdin,
                 stdout=stdout,
                 stderr=pipes.stderr,
@@ -276,11 +289,9 @@ class ProgramProcess:
             if error.errno in (errno.ENOENT, errno.ENOEXEC):
                 cause += ". A script must begin with #! and the path of an installed interpreter"
             raise self._failure(cause) from None
-        group.append(self._process)
-        pipes.note_start(self._process.pid, keeper.pid)
-        if pipes.is_debugged:
-            debugger.await_attached(self._process.pid, site.name)
-        self._exchange(-1, _greeting(site, pipes.program))
+        group.append(process)
+        pipes.note_start(process.pid, keeper.pid)
+        return process
 
     def __call__(self, own: Own, message: Message) -> float:
         """Tell it of a round, and return the setpoint that it asks for."""

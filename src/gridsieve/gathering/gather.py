@@ -27,7 +27,7 @@ from gridsieve.records.mirror import adopt_ledger
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.saved import image_of
 from gridsieve.records.segment import Segment, lacking
-from gridsieve.runfolder import key_seed, manifest, names, published, removal
+from gridsieve.runfolder import manifest, names, published, removal
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
@@ -143,7 +143,6 @@ def _make(
     shared.write_scenario(draft, files)
     scenario = scenario or _read_scenario(draft)
     history = found.history(scenario, before)
-    history.key_seed = history.key_seed or key_seed.kept(found.folders)
     if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
     if before is not None and before.complete and not history.is_whole:
@@ -182,7 +181,6 @@ def _read_scenario(draft: Path) -> Scenario:
 def _adopt(folder: Path, found: Sources, entries: log.Index, sync: bool) -> None:
     """Keep other folders' segments and ledger here too, so that a later gathering has them."""
     folders.make(folder / FOLDER, sync=sync)
-    key_seed.keep(folder, key_seed.kept(found.folders), sync=sync)
     if found.old:
         found.old.adopt(folder, sync=sync)
     fullest = max(found.ledgers, key=lambda place: len(found.ledgers[place]))

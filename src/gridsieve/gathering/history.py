@@ -20,6 +20,7 @@ from gridsieve.records import paces
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.history import History, Life, Track, with_its_end
 from gridsieve.records.info import Cell, Epoch, Gone, Pace
+from gridsieve.records.mark import united
 from gridsieve.records.observations import (
     Behind,
     ByKind,
@@ -88,8 +89,9 @@ def read(outlines: Outlines, ledger: Ledger, planned: Scenario, engine: str = "l
     reader = _Reader(streams, scenario, agenda)
     ways = reader.live(ledger) if first.engine == "live" else reader.virtual()
     runs = [_of_island(run, track, planned, at) for at, (track, run) in enumerate(ways)]
+    mark = united({one.key.id: one.start.mark for one in outlines.telling if one.start}.values())
     for run in runs:
-        run.engine, run.run, run.mark = first.engine, outlines.run, first.mark
+        run.engine, run.run, run.mark = first.engine, outlines.run, mark
     scenario = with_its_end(scenario, max((run.cell.rounds_run for run in runs), default=0))
     return Logged(
         planned=planned,
@@ -99,7 +101,6 @@ def read(outlines: Outlines, ledger: Ledger, planned: Scenario, engine: str = "l
         orders=agenda.orders,
         cuts=agenda.cuts,
         keys=outlines.keys(),
-        key_seed=next((one.key_seed for one in outlines.telling if one.key_seed), b""),
         is_taped=first.is_taped,
         runs=runs,
     )

@@ -11,7 +11,7 @@ from gridsieve.ledger.state import Ledger
 from gridsieve.records import orders
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.info import Cell, Gone, HostRecord, RunInfo
-from gridsieve.records.mark import Mark
+from gridsieve.records.mark import Mark, united
 from gridsieve.records.observations import Broken, SlowCode
 from gridsieve.records.orders import End
 from gridsieve.records.segment import KeySpan, StreamId, joined
@@ -58,7 +58,7 @@ def merged(planned: Scenario, ledger: Ledger, runs: Sequence[IslandRun]) -> RunI
     info = RunInfo(
         engine=engine,
         run=next((run.run for run in runs if run.run), ""),
-        mark=next((run.mark for run in runs if run.mark), None),
+        mark=united(run.mark for run in runs),
         rounds_run=rounds,
         island_rounds={island: own for island, own in reached.items() if own < rounds},
         cpu_seconds=math.fsum(

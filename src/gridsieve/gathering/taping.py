@@ -30,7 +30,7 @@ def write(out: Path, course: Course, numbers: Sequence[int], entries: log.Index)
         events = dict(zip(indexes[number], parts[number].events, strict=True))
         plan = planned.rounds, planned.open_ended, events
         starts = [_start(life) for life in track.lives]
-        writer.close(tapes.Head(*plan, starts, until, course.history.key_seed))
+        writer.close(tapes.Head(*plan, starts, until))
 
 
 def _start(life: Life) -> tapes.Start:

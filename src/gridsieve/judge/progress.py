@@ -1,27 +1,27 @@
 """A judge's progress as bytes, so that another can go on from there.
 
-They hold neither rows nor facts, which the log has. Only the very same code can read them, and
-reading them builds nothing but arrays, containers and the judge's own objects. They may be a
-stranger's, and a pickle can call or alter whatever it is handed, so it is never handed a class.
+They hold neither rows nor facts, which the log has, and only the very same code can read them.
+They may be a stranger's, so they are plain MessagePack. Any value but a plain one is a list that
+begins with its kind. Reading builds nothing but arrays, containers and the judge's own objects.
 """
 
-import io
-import pickle
 import sys
 from collections import Counter
-from functools import partial
 from typing import Any, ClassVar
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import Struct, msgpack, structs
 
+from gridsieve.errors import InputError
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
-from gridsieve.system.unpacking import Allowance
 
 _OF_THE_SETTING: dict[type, str] = {Setting: "", Graph: "graph", StatedGrid: "grid"}
+_PLAIN = {type(None), bool, float, str, bytes}
+_FIXED = {kind.__name__: kind for kind in (tuple, frozenset)}
+_MUTABLE = {kind.__name__: kind for kind in (list, set, dict, Counter)}
+_MOST_BITS = 63  # of a plain integer
 
 
 class Progressing:
@@ -34,74 +34,108 @@ class Progressing:
 
 
 def dumps(judge: object) -> bytes:
-    _Writer(file := io.BytesIO(), 5).dump(judge)
-    return file.getvalue()
+    return msgpack.encode(_Writer().write(judge))
 
 
 def loads(data: bytes, setting: Setting) -> Any:
-    return _Reader(data, setting).load()
-
-
-def _array(data: bytes, kind: str, shape: tuple[int, ...]) -> Array:
-    return np.frombuffer(data, kind).reshape(shape).copy()
-
-
-def _kind(module: str, name: str) -> type:
-    found = getattr(sys.modules.get(module), name, None)
-    if isinstance(found, type) and _is_of_the_judge(found):
-        return found
-    raise pickle.UnpicklingError(f"{module}.{name} is no part of a judge")
+    try:
+        return _Reader(setting).read(msgpack.decode(data))
+    except (ValueError, TypeError, LookupError, AttributeError, RecursionError) as error:
+        raise InputError(f"a checkpoint in the log is damaged: {error}") from None
 
 
 def _is_of_the_judge(kind: type) -> bool:
     return kind.__module__.startswith(f"{__package__}.") and kind.__module__ != __name__
 
 
-def _new(module: str, name: str, fields: dict[str, object]) -> object:
-    """A record with these fields, or another object with no attributes yet."""
-    kind = _kind(module, name)
-    return kind(**fields) if issubclass(kind, Struct | tuple) else object.__new__(kind)
+class _Writer:
+    """What can change is written once, with a number by which others refer to it."""
 
+    def __init__(self) -> None:
+        self._numbers: dict[int, int] = {}  # by id
+        self._kept: list[object] = []  # so that no id is used again
 
-def _part(name: str) -> object:
-    raise NotImplementedError("a reader puts a part of its own setting in this place")
-
-
-class _Writer(pickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, np.ndarray):
-            return _array, (value.tobytes(), value.dtype.str, value.shape)
+    def write(self, value: Any) -> object:
+        if (kind := type(value)) in _PLAIN:
+            return value
+        if kind is int:
+            return value if value.bit_length() <= _MOST_BITS else ["int", hex(value)]
         if isinstance(value, np.generic):
-            return type(value.item()), (value.item(),)
-        if (kind := type(value)) in _OF_THE_SETTING:
-            return _part, (_OF_THE_SETTING[kind],)
-        if not _is_of_the_judge(kind):
-            return NotImplemented
+            return self.write(value.item())
+        if kind in _OF_THE_SETTING:
+            return ["part", _OF_THE_SETTING[kind]]
+        if kind in _FIXED.values():
+            return [kind.__name__, [*map(self.write, value)]]
+        if id(value) in self._numbers:
+            return ["same", self._numbers[id(value)]]
         names = kind.__module__, kind.__name__
+        if _is_of_the_judge(kind) and isinstance(value, tuple):
+            return ["record", None, *names, self._fields(kind._asdict(value))]
+        number = self._numbers[id(value)] = len(self._kept)
+        self._kept.append(value)
+        if isinstance(value, np.ndarray):
+            return ["array", number, value.tobytes(), value.dtype.str, value.shape]
+        if kind in _MUTABLE.values():
+            items = value.items() if isinstance(value, dict) else value
+            return [kind.__name__, number, [*map(self.write, items)]]
+        if not _is_of_the_judge(kind):
+            raise TypeError(f"a checkpoint cannot hold a {kind.__name__}")
         if isinstance(value, Struct):
-            return _new, (*names, structs.asdict(value))
-        if isinstance(value, tuple):
-            return _new, (*names, kind._asdict(value))
-        return _new, (*names, {}), value.__getstate__()
+            return ["record", number, *names, self._fields(structs.asdict(value))]
+        return ["object", number, *names, self._fields(value.__getstate__() or {})]
+
+    def _fields(self, fields: dict[str, object]) -> dict[str, object]:
+        return {name: self.write(value) for name, value in fields.items()}
 
 
-class _Reader(pickle.Unpickler):
-    def __init__(self, data: bytes, setting: Setting) -> None:
-        super().__init__(io.BytesIO(data))
-        parts = {name: getattr(setting, name, setting) for name in _OF_THE_SETTING.values()}
-        plain = bool, int, float, Counter, _new
-        self._known: dict[tuple[str, str], Any] = {(o.__module__, o.__name__): o for o in plain}
-        self._known[__name__, _part.__name__] = parts.__getitem__
-        (allowance := Allowance("a checkpoint")).spend(len(data), [])
+class _Reader:
+    def __init__(self, setting: Setting) -> None:
+        self._parts = {name: getattr(setting, name, setting) for name in _OF_THE_SETTING.values()}
+        self._made: dict[int | None, Any] = {}  # by number
 
-        def counted(content: bytes, kind: str, shape: tuple[int, ...]) -> Array:
-            """Any number of arrays may be made of the same bytes."""
-            allowance.spend(0, [memoryview(content).nbytes])
-            return _array(content, kind, shape)
+    def read(self, written: Any) -> Any:
+        if type(written) is not list:
+            return written
+        made: Any
+        match written:
+            case ["int", digits]:
+                return int(digits, 16)
+            case ["part", name]:
+                return self._parts[name]
+            case ["same", number]:
+                return self._made[number]
+            case [kind, items]:
+                return _FIXED[kind](map(self.read, items))
+            case ["array", number, data, kind, shape]:
+                made = self._made[number] = np.frombuffer(data, kind).reshape(shape).copy()
+            case ["record", number, module, name, fields]:
+                made = self._made[number] = _record(_kind(module, name))(**self._fields(fields))
+            case ["object", number, module, name, fields]:
+                made = self._made[number] = object.__new__(_kind(module, name))
+                vars(made).update(self._fields(fields))
+            case [kind, number, items]:
+                made = self._made[number] = _MUTABLE[kind]()
+                found = [*map(self.read, items)]
+                if isinstance(made, list):
+                    made += found
+                else:
+                    made.update(dict(found) if isinstance(made, dict) else found)
+            case _:
+                raise ValueError("it has a value of no known kind")
+        return made
 
-        self._known[__name__, _array.__name__] = counted
+    def _fields(self, fields: dict[str, object]) -> dict[str, object]:
+        return {name: self.read(value) for name, value in fields.items()}
 
-    def find_class(self, module: str, name: str) -> Any:
-        if (module, name) not in self._known:
-            raise pickle.UnpicklingError(f"{module}.{name} is no part of a judge")
-        return partial(self._known[module, name])
+
+def _kind(module: str, name: str) -> type:
+    found = getattr(sys.modules.get(module), name, None)
+    if isinstance(found, type) and _is_of_the_judge(found):
+        return found
+    raise ValueError(f"{module}.{name} is no part of a judge")
+
+
+def _record(kind: type) -> type:
+    if not issubclass(kind, Struct | tuple):
+        raise ValueError(f"{kind.__name__} is no record")
+    return kind

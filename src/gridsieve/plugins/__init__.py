@@ -1,7 +1,7 @@
 """Users' policies, attacks and plants: the copy of their files, and the processes that run them."""
 
 from gridsieve.plugins.copy import Copy
-from gridsieve.plugins.fixing import attachments, current, digests, fixed, received, stored, using
+from gridsieve.plugins.fixing import attachments, current, digests, fixed, received, using
 from gridsieve.plugins.hosts import (
     hosted,
     hosting,
@@ -12,7 +12,7 @@ from gridsieve.plugins.hosts import (
     share,
     try_out,
 )
-from gridsieve.plugins.loading import POLICIES, START_S, failure, load, policy
+from gridsieve.plugins.loading import POLICIES, START_S, load, policy
 from gridsieve.plugins.named import files, has_users_code, specs
 from gridsieve.plugins.view import enter
 
@@ -24,7 +24,6 @@ __all__ = [
     "current",
     "digests",
     "enter",
-    "failure",
     "files",
     "fixed",
     "has_users_code",
@@ -39,7 +38,6 @@ __all__ = [
     "rehearser",
     "share",
     "specs",
-    "stored",
     "try_out",
     "using",
 ]

@@ -4,14 +4,17 @@ import hashlib
 import io
 import os
 import zipfile
+import zlib
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
 
 from gridsieve.errors import InputError
-from gridsieve.plugins import mirror, named
-from gridsieve.plugins.copy import MISSING, MOST_BYTES, Copy, Entry, Traits, digest_of
+from gridsieve.plugins import mirror, named, originals
+from gridsieve.plugins.copy import MOST_BYTES, Copy, Entry, Traits
 from gridsieve.plugins.named import Role
+from gridsieve.plugins.originals import MISSING, digest_of
 
 _INDEX = "index.json"
 _FILES = "files"
@@ -41,13 +44,12 @@ def pack(copy: Copy, *, public: bool) -> bytes:
 
 def _is_named(entry: Entry) -> bool:
     """A key or a token is likely to be hidden, or to be opened by a name of the code's own."""
-    if entry.role is Role.FOUND:
-        return entry.home is not None and entry.path.endswith(".py")
-    return entry.role is not Role.NAMED or not named.is_hidden(entry.name)
+    is_hidden = entry.role is Role.NAMED and named.is_hidden(entry.name)
+    return entry.role is not Role.FOUND and not is_hidden
 
 
-def unpack(packed: bytes, copy: Copy, machine: str) -> None:
-    """Add what the copy lacks. The `machine` must have each file that the archive only names."""
+def unpack(packed: bytes, copy: Copy, takes: Callable[[Entry], bool] = bool) -> list[str]:
+    """Add what the copy lacks and `takes`. Returns the files that it only names, if they differ."""
     try:
         with zipfile.ZipFile(io.BytesIO(packed)) as archive:
             if sum(member.file_size for member in archive.infolist()) > 2 * MOST_BYTES:
@@ -56,19 +58,23 @@ def unpack(packed: bytes, copy: Copy, machine: str) -> None:
             paths = [*index.homes, *(path for e in index.entries for path in (e.path, e.target))]
             if not index.homes or any(path != os.path.abspath(path) for path in paths):
                 raise ValueError("a path is not absolute")
-            index.entries = [one for one in index.entries if copy.entry(one.path) is None]
+            index.entries = [
+                one for one in index.entries if not copy.entry(one.path) and takes(one)
+            ]
             for entry in index.entries:
                 if entry.is_copied:
                     _put_content(copy, entry, archive.read(_FILES + entry.path))
-    except (zipfile.BadZipFile, KeyError, ValueError) as error:
+    except (zipfile.BadZipFile, zlib.error, KeyError, ValueError) as error:
         raise InputError(f"the copy of the user's files is damaged: {error}") from None
-    copy.homes, copy.is_whole = index.homes, True
+    copy.homes, copy.is_whole, lacking = index.homes, True, []
     for entry in index.entries:
-        if (here := digest_of(entry.path)) != entry.digest:
-            if not entry.is_copied:
-                what = "lacks" if here == MISSING else "has another version of"
-                raise InputError(f"{machine} {what} {entry.path}, of which the run has no copy")
-            copy.is_away = True
+        here = digest_of(entry.path)
+        entry.stamp = originals.stamp(entry.path) if here == entry.digest else ()
+        if not (entry.stamp or entry.is_copied):
+            lacking.append(entry.path)
+            continue
+        is_imported = here != MISSING and entry.role is Role.CODE and entry.path.endswith(".py")
+        copy.is_away |= not (entry.stamp or is_imported)
         copy.put(entry)
     with copy.learning() as traits:
         for field in traits.__struct_fields__:
@@ -79,6 +85,12 @@ def unpack(packed: bytes, copy: Copy, machine: str) -> None:
     if copy.is_away:
         mirror.make_folder(copy.mirror, copy.homes[0])
         copy.fill_mirror()
+    return lacking
+
+
+def refusal(machine: str, path: str) -> InputError:
+    what = "has another version of" if os.path.exists(path) else "lacks"
+    return InputError(f"{machine} {what} {path}, of which the run has no copy")
 
 
 def _put_content(copy: Copy, entry: Entry, content: bytes) -> None:

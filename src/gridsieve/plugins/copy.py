@@ -8,39 +8,37 @@ import fcntl
 import hashlib
 import io
 import os
-import pickle
-import shutil
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from functools import lru_cache
 from pathlib import Path
+from typing import NoReturn
 
 from msgspec import Struct, msgpack
 
 from gridsieve.errors import SimulatorError
-from gridsieve.plugins import mirror, named
+from gridsieve.plugins import mirror, named, originals
 from gridsieve.plugins.named import Role, Wanted
+from gridsieve.plugins.originals import MISSING, Stamp, digest_of
 from gridsieve.scenario.model import Scenario
 from gridsieve.system import folders
 
 MOST_BYTES = 32 << 20  # in all. A file that does not fit is only hashed, and must not change.
-MISSING, OUTPUT = "missing", "output"  # in place of a digest
-STATE = "state"  # the file with a copy's own attributes, once its mirror is in use
-
-Stamp = tuple[int, ...]
+OUTPUT = "output"  # in place of a digest
+AT_HOME = "at-home"  # a mark: the mirror is in use, on a machine that has the user's folder
 
 
-class Entry(Struct, kw_only=True):
+class Entry(Struct):
     path: str  # where the user has it
     target: str  # the same, with all links followed
     role: Role
     name: str  # which is the same on each host, and in a project that has been moved
     home: int | None  # the folder, among a copy's `homes`, in which it has that name
+    is_of_a_program: bool = False  # its code
     digest: str = MISSING
     is_copied: bool = False
     is_executable: bool = False
-    stamp: Stamp = ()  # of the original, when that was hashed
+    stamp: Stamp = ()  # of the original, when that was hashed. Empty: this machine has another.
 
 
 class Traits(Struct):
@@ -78,16 +76,16 @@ class Copy:
             self.homes = list(dict.fromkeys([*self.homes, *named.homes(scenario)]))
             for wanted in named.wanted(scenario):
                 self.take(wanted)
-        if scenario.programs:
-            self.fill_mirror()
 
     def take(self, wanted: Wanted) -> Entry:
-        if entry := self.entry(wanted.path):
+        path, role, word, is_of_a_program = wanted
+        if entry := self.entry(path):
             return entry
         with self._locked() as used:
-            if (entry := self.entry(wanted.path)) is None:
-                entry = self._new_entry(wanted)
-                if _is_readable(entry.path):
+            if (entry := self.entry(path)) is None:
+                home, name = (None, word) if word else self._located(path)
+                entry = Entry(path, os.path.realpath(path), role, name, home, is_of_a_program)
+                if originals.is_readable(path):
                     self._fix(entry, used)
                 self.put(entry)
         return entry
@@ -106,9 +104,19 @@ class Copy:
             return None
         if entry.is_copied:
             self.note_served(entry)
-        elif self._has_changed(entry):
-            self._fail(f"{path} has changed since the run began, and the run has no copy of it")
+        elif self.differs(entry):
+            self.fail(path, "the run has no copy of it")
         return entry
+
+    def recall(self, read: Mapping[str, str]) -> list[str]:
+        """Take the files that the run has read elsewhere or earlier. Returns those that differ."""
+        for name in read.keys() - self.digests().keys():
+            paths = [os.path.abspath(os.path.join(home, name)) for home in self.homes]
+            same = [path for path in paths if digest_of(path) in read[name].split()]
+            for path in filter(os.path.isfile, same or paths) if read[name] != OUTPUT else ():
+                self.take(Wanted(path, Role.FOUND))
+        now = self.digests()
+        return [name for name in read if {*read[name].split()} - {*now.get(name, "").split()}]
 
     def seal(self, is_sealed: bool = True) -> None:
         """While it is sealed, to read another file of the user's is an error."""
@@ -154,7 +162,7 @@ class Copy:
 
         Code that has been loaded stays as it was.
         """
-        if path.endswith(".py") and (self.root / "served" / _key(path)).exists():
+        if path.endswith(".py") and self._has_mark("served", path):
             return
         if self._mark("written", os.path.realpath(path)) and self.outputs:
             self.outputs.parent.mkdir(exist_ok=True)
@@ -168,13 +176,18 @@ class Copy:
                 self.note_output(os.fsdecode(path))
         self.outputs = notes
 
-    def count_outputs(self) -> int:
-        return len(os.listdir(self.root / "written"))
+    def count_files(self) -> int:
+        return sum(len(os.listdir(self.root / part)) for part in ("entries", "written"))
 
     def is_output(self, entry: Entry) -> bool:
-        if self._is_written(entry.target):
-            return True
-        return entry.role is Role.NAMED and mirror.has_changed(self.mirror, entry.target)
+        return self._has_mark("written", entry.target)
+
+    def differs(self, entry: Entry) -> bool:
+        """Whether the original of an input is another version than the run's."""
+        if entry.digest == MISSING or self.is_output(entry):
+            return False
+        is_untouched = entry.stamp and originals.stamp(entry.path) == entry.stamp
+        return not is_untouched and digest_of(entry.path) != entry.digest
 
     def empty_once(self, log: str) -> None:
         with self._locked():
@@ -199,86 +212,52 @@ class Copy:
 
     def fill_mirror(self) -> None:
         with self._locked():
-            folders.replace(self.root / STATE, pickle.dumps(self), sync=False)
-            copied = [entry for entry in self.entries() if entry.is_copied]
-            mirror.fill(self.mirror, [(e.path, e.target, self.content(e)) for e in copied])
-
-    def hand_back(self, is_last: bool = True) -> None:
-        """Give the user what code has written into the mirror, if this machine has its folder."""
-        with self._locked():
-            first = {one.target: self.content(one) for one in self.entries() if one.is_copied}
-            given: dict[str, mirror.Given] = {}
-            with suppress(FileNotFoundError):
-                given = pickle.loads(self._read("given"))
-            for path in list(mirror.written(self.mirror)):
-                homes = (home for home in self.homes if Path(path).is_relative_to(home))
-                if not self.is_away or any(map(os.path.isdir, homes)):
-                    before = given.get(path) or mirror.Given().extended(
-                        first[path].read_bytes() if path in first else b""
-                    )
-                    given[path] = mirror.hand_back(self.mirror, path, before, is_last)
-                    folders.replace(self.root / "given", pickle.dumps(given), sync=False)
-            for path in given.keys() - first.keys() if is_last else ():
-                mirror.take_back(self.mirror, path, given[path])
+            if any(map(os.path.isdir, self.homes)):
+                (self.root / AT_HOME).touch()
+            copied = (one for one in self.entries() if one.is_copied and not self.is_output(one))
+            needed = [one for one in copied if one.role is Role.CODE or self.differs(one)]
+            mirror.fill(self.mirror, [(e.path, e.target, self.content(e)) for e in needed])
 
     def place(self, path: str) -> str:
         """Where Python code is to see a file or a folder of the user's."""
         there = mirror.inside(self.mirror, path)
         return there if self.is_away and os.path.exists(there) else path
 
-    def command(self, words: list[str]) -> list[str]:
-        """A program's command, with the copies in place of its files."""
-        may_run = not os.statvfs(self.root).f_flag & os.ST_NOEXEC
-        found = list(words)
-        for at, word in enumerate(words):
-            entry = self.entry(word)
-            if entry and entry.is_copied and (at or may_run):
-                found[at] = mirror.inside(self.mirror, word)
-                self.note_served(entry)
-            elif entry and entry.role is Role.CODE and self._has_changed(entry):
-                self._fail(f"{word} has changed since the run began, and the run has no copy of it")
-        return found
-
     def require_intact(self) -> None:
         """After a run. Native code and programs may have read an original in place of its copy."""
         with suppress(FileNotFoundError):
             raise SimulatorError(self._read("failure").decode())
         for entry in self.entries():
-            if not self._is_served(entry) and self._has_changed(entry) and not self._is_log(entry):
-                raise SimulatorError(
-                    f"{entry.path} has changed since the run began, and may have been read by "
-                    "native code. If your code writes it, delete it before each start"
-                )
+            if self._may_have_been_read(entry) and self.differs(entry) and not self._is_log(entry):
+                self.fail(entry.path, "native code or a program may have read it")
 
-    def _is_written(self, target: str) -> bool:
-        return (self.root / "written" / _key(target)).exists()
+    def fail(self, path: str, why: str) -> NoReturn:
+        self._fail(
+            f"{path} has changed since the run began, and {why}. "
+            "If your code writes it, delete it before each start"
+        )
 
-    def _is_served(self, entry: Entry) -> bool:
-        if not entry.is_copied:
+    def _may_have_been_read(self, entry: Entry) -> bool:
+        """Whether its original may have been, as it is now."""
+        is_served = self._has_mark("served", entry.path)
+        is_code = entry.role is Role.CODE or (entry.role is Role.FOUND and entry.path[-3:] == ".py")
+        if entry.is_copied and is_code and not entry.path.endswith(".so"):
             return False
-        if entry.role is Role.CODE and not entry.path.endswith(".so"):
-            return True
-        if self.is_away and not entry.name.startswith(("/", "~/")):
-            return True
-        return (self.root / "served" / _key(entry.path)).exists()
+        if entry.is_copied and not entry.stamp:  # so it is read in the mirror
+            return not is_served and entry.name.startswith(("/", "~/"))
+        return not is_served or originals.may_have_been_read(entry.path)
 
     def _is_log(self, entry: Entry) -> bool:
         """Another host, or another run, may have added to it."""
-        if self.is_output(entry):
-            return True
-        with suppress(OSError), io.FileIO(entry.path) as original:
+        with suppress(OSError), originals.opened(entry.path) as original:
             first = self._read("contents", _key(entry.path))
             return entry.role is Role.NAMED and original.read(len(first)) == first
         return False
 
-    def _has_changed(self, entry: Entry) -> bool:
-        if entry.digest == MISSING or _stamp(entry.path) == entry.stamp:
-            return False
-        return digest_of(entry.path) != entry.digest
-
     def _may_be_data(self, path: str) -> bool:
         """What is newer than the copy may be anybody's output. A hidden folder is for caches."""
-        if named.is_hidden(self._located(path)[1]) or self._is_written(os.path.realpath(path)):
+        is_written = self._has_mark("written", os.path.realpath(path))
+        if is_written or named.is_hidden(self._located(path)[1]):
             return False
         try:
             found = os.stat(path)
@@ -293,26 +272,21 @@ class Copy:
         home = max(inside, key=len)
         return self.homes.index(home), os.path.relpath(path, home)
 
-    def _new_entry(self, wanted: Wanted) -> Entry:
-        home, name = (None, wanted.word) if wanted.word else self._located(wanted.path)
-        target = os.path.realpath(wanted.path)
-        return Entry(path=wanted.path, target=target, role=wanted.role, name=name, home=home)
-
     def _fix(self, entry: Entry, used: io.FileIO) -> None:
         """``used`` is as long as all contents together."""
-        entry.stamp, entry.is_executable = _stamp(entry.path), os.access(entry.path, os.X_OK)
+        entry.stamp = originals.stamp(entry.path)
+        entry.is_executable = os.access(entry.path, os.X_OK)
         total = os.fstat(used.fileno()).st_size + os.path.getsize(entry.path)
         is_ours = named.is_users(entry.path) and named.is_users(entry.target)
         entry.is_copied = total <= MOST_BYTES and (is_ours or entry.path.endswith((".py", ".fmu")))
         if entry.is_copied:
-            with io.FileIO(entry.path) as original, io.FileIO(self.content(entry), "w") as copied:
-                shutil.copyfileobj(original, buffered := io.BufferedWriter(copied))
-                buffered.flush()
+            with originals.opened(entry.path) as original:
+                self.content(entry).write_bytes(original.read())
             self.content(entry).chmod(0o700 if entry.is_executable else 0o600)
             used.truncate(total)
         entry.digest = digest_of(str(self.content(entry)) if entry.is_copied else entry.path)
 
-    def _fail(self, words: str) -> None:
+    def _fail(self, words: str) -> NoReturn:
         """The user's code may catch the error, so it is kept for the end too."""
         folders.publish(self.root / "failure", words.encode(errors="replace"), sync=False)
         raise SimulatorError(words)
@@ -325,9 +299,11 @@ class Copy:
             return False
         return True
 
+    def _has_mark(self, kind: str, path: str) -> bool:
+        return (self.root / kind / _key(path)).exists()
+
     def _read(self, *parts: str) -> bytes:
-        with io.FileIO(self.root.joinpath(*parts)) as file:
-            return file.readall()
+        return self.root.joinpath(*parts).read_bytes()
 
     @contextmanager
     def _locked(self) -> Iterator[io.FileIO]:
@@ -338,28 +314,6 @@ class Copy:
                 yield file
             finally:
                 folders.lock(file.fileno(), fcntl.LOCK_UN)  # a fork may hold the descriptor
-
-
-def digest_of(path: str) -> str:
-    return _digest_at(path, _stamp(path)) if _is_readable(path) else MISSING
-
-
-@lru_cache(4096)
-def _digest_at(path: str, stamp: Stamp) -> str:
-    with io.FileIO(path) as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
-
-
-def _is_readable(path: str) -> bool:
-    """A program need only be executable."""
-    return os.path.isfile(path) and os.access(path, os.R_OK)
-
-
-def _stamp(path: str) -> Stamp:
-    with suppress(OSError):
-        found = os.stat(path)
-        return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
-    return ()
 
 
 def _key(path: str) -> str:

@@ -1,16 +1,23 @@
 """The copy that a thread is working with, and how long it lasts."""
 
+import shutil
+import sys
 import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
+from subprocess import DEVNULL, PIPE, Popen
 
-from gridsieve.plugins import archive, ending, named
-from gridsieve.plugins.copy import MISSING, OUTPUT, Copy
+from gridsieve.plugins import archive, mirror, named
+from gridsieve.plugins.copy import AT_HOME, OUTPUT, Copy
 from gridsieve.plugins.named import Role
+from gridsieve.plugins.originals import MISSING
 from gridsieve.runfolder.names import CODE
 from gridsieve.scenario.model import Scenario
+
+# It waits for the end of this process, in case that is killed.
+_KEEPER = "/bin/sh", "-c", f'exec 2>&-; read _; [ -e "$0/{AT_HOME}" ] || rm -rf "$0"'
 
 
 class _Active(threading.local):
@@ -34,10 +41,24 @@ def using(copy: Copy | None) -> Iterator[None]:
 
 
 @contextmanager
+def lasting(parent: Path | None = None) -> Iterator[Copy]:
+    """An empty copy, which is removed after this block, unless code has written into it."""
+    copy = Copy(Path(tempfile.mkdtemp(prefix="gridsieve-copy-", dir=parent)).resolve())
+    with Popen([*_KEEPER, copy.root], stdin=PIPE, stdout=DEVNULL, start_new_session=True) as keeper:
+        try:
+            yield copy
+        finally:
+            if written := (copy.root / AT_HOME).exists() and mirror.written(copy.mirror):
+                print("Your code ran from a copy, and has written", *written, file=sys.stderr)
+            else:
+                shutil.rmtree(copy.root, ignore_errors=True)
+            keeper.kill()
+
+
+@contextmanager
 def new_copy(parent: Path | None = None) -> Iterator[Copy]:
     """All runs in this block share it, and it takes each file when the first of them needs it."""
-    copy = Copy(Path(tempfile.mkdtemp(prefix="gridsieve-copy-", dir=parent)).resolve())
-    with ending.assured(copy), using(copy):
+    with lasting(parent) as copy, using(copy):
         yield copy
 
 
@@ -50,8 +71,6 @@ def fixed(scenario: Scenario) -> Iterator[Copy | None]:
         return
     with nullcontext(_active.copy) if _active.copy else new_copy() as copy:
         copy.add(scenario)
-        if scenario.programs:
-            ending.follow(copy)
         yield copy
 
 
@@ -64,24 +83,8 @@ def received(
         yield None
         return
     with new_copy(parent) as copy:
-        archive.unpack(packed, copy, machine)
-        yield copy
-
-
-@contextmanager
-def stored(folder: Path, fresh: Scenario | None = None) -> Iterator[Copy | None]:
-    """Runs in this block test the files that a run folder holds. It loads no code by itself.
-
-    The files that `fresh` names are taken as they are now. So are all, if the folder holds none.
-    """
-    path = folder / CODE
-    if not path.is_file():
-        yield None
-        return
-    with new_copy() as copy:
-        if fresh:
-            copy.add(fresh)
-        archive.unpack(path.read_bytes(), copy, "this machine")
+        if lacking := archive.unpack(packed, copy):
+            raise archive.refusal(machine, lacking[0])
         yield copy
 
 

@@ -98,6 +98,7 @@ class _Instance:
         self._variables, self._round_s = variables, round_s
         description = fmpy.read_model_description(folder, validate=False)
         able, self._is_fmi2 = description.coSimulation, description.fmiVersion == "2.0"
+        self._tool = description.generationTool or ""
         self._gives_snapshots = able.canGetAndSetFMUstate and able.canSerializeFMUstate
         self.unit = fmpy.instantiate_fmu(
             folder, description, "CoSimulation", debug_logging=True, logger=self._log
@@ -125,7 +126,7 @@ class _Instance:
     def _step_fmi3(self, now_s: float) -> str | None:
         """To the round's end. Returns why its outputs cannot stand for that round, if they cannot.
 
-        A time that comes with a warning is not used: PythonFMU3 gives the step's start then.
+        With a warning, PythonFMU3 gives the step's start in place of the time that it has reached.
         """
         step_s, end_s = self._round_s, now_s + self._round_s
         while True:
@@ -139,7 +140,8 @@ class _Instance:
             if not reached.value > now_s:
                 return f"the FMU has returned early, and is stuck at {now_s:g} s"
             now_s, step_s = reached.value, end_s - reached.value
-        if status != fmi2Warning and not abs(reached.value - end_s) < _NEARLY * self._round_s:
+        is_untimed = status == fmi2Warning and self._tool.startswith("PythonFMU")
+        if not (is_untimed or abs(reached.value - end_s) < _NEARLY * self._round_s):
             return (
                 f"the FMU is at {reached.value:g} s after a step to {end_s:g} s, so it has no "
                 "values of this round. Its internal step must be no longer than round_ms"

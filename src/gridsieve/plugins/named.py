@@ -4,7 +4,7 @@ import ast
 import os
 import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from enum import StrEnum
 from functools import lru_cache
@@ -15,10 +15,12 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+from gridsieve.plugins import originals
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 
 _SCRIPT = re.compile(r"\.(py|sh|js|lua|pl|rb|jl|jar|wasm|elf|so)$")
+_BETWEEN_PATHS = re.compile(r"""^-\w|[\s=,:;<>|&'"]""")
 _PREFIXES = {"/", "/usr", "/usr/local", sys.prefix, sys.base_prefix}
 _PACKAGES = "/site-packages/", "/dist-packages/", ".dist-info/"
 _SYSTEM = (
@@ -38,6 +40,7 @@ class Wanted(NamedTuple):
     path: str
     role: Role
     word: str = ""  # the option that names it from any working folder, as "~/gains" does
+    is_of_a_program: bool = False
 
 
 def specs(scenario: Scenario) -> list[str]:
@@ -69,16 +72,18 @@ def wanted(scenario: Scenario) -> Iterator[Wanted]:
     programs = {program.command[0] for program in scenario.programs}
     arguments = _program_files(scenario)
     code = [word for word in arguments if word in programs or _SCRIPT.search(word)]
-    for file in [*files(scenario), *code]:
-        yield Wanted(os.path.abspath(file), Role.CODE)
+    scripts = [Path(file) for file in arguments if is_users(file)]
+    for file in [*code, *(one for script in scripts for one in _modules_of(script, late=False))]:
+        yield Wanted(file, Role.CODE, is_of_a_program=True)
     for file in files(scenario):
+        yield Wanted(os.path.abspath(file), Role.CODE)
         yield from (Wanted(one, Role.CODE) for one in _modules_of(Path(file), os.getcwd()))
-    for file in filter(is_users, arguments):
-        yield from (Wanted(one, Role.CODE) for one in _modules_of(Path(file)))
     yield from (Wanted(one, Role.LISTED) for one in _working_modules(scenario))
     for listed in scenario.files:
         yield from (Wanted(file, Role.LISTED) for file in _files_in(listed))
-    yield from (Wanted(word, Role.NAMED) for word in arguments if word not in code)
+    for path in paths_in(word for program in scenario.programs for word in program.command):
+        if path in arguments or (os.path.isfile(path) and is_users(path)):
+            yield Wanted(path, Role.NAMED)
     for named in option_paths(scenario):
         if not os.path.isdir(named.path):
             yield named
@@ -110,6 +115,12 @@ def words_in(value: object) -> Iterator[str]:
     elif isinstance(value, list | tuple):
         for item in value:
             yield from words_in(item)
+
+
+def paths_in(command: Iterable[str]) -> list[str]:
+    """All that a program may make of its words, as of ``--gains=FILE`` or ``sh -c "run FILE"``."""
+    parts = (one for word in command for one in (word, *_BETWEEN_PATHS.split(word)))
+    return sorted({os.path.abspath(one) for one in parts if one})
 
 
 def _program_files(scenario: Scenario) -> list[str]:
@@ -162,7 +173,7 @@ def _installed_in(folder: Path) -> set[Path]:
 
 
 def _working_modules(scenario: Scenario) -> Iterator[str]:
-    """Those that programs may import from the working folder, where they get the originals."""
+    """All that programs may import. Late or from the working folder, they get the originals."""
     for file in filter(is_users, _program_files(scenario)):
         yield from _modules_of(Path(file), os.getcwd())
     for program in scenario.programs:
@@ -171,11 +182,12 @@ def _working_modules(scenario: Scenario) -> Iterator[str]:
                 yield from _reached(_with_parents([f"{name}.__main__"]), [os.getcwd()])
 
 
-def _modules_of(script: Path, *folders: str) -> list[str]:
-    return _reached(_imported_by(script.resolve(), None), [str(script.resolve().parent), *folders])
+def _modules_of(script: Path, *folders: str, late: bool = True) -> list[str]:
+    script = script.resolve()
+    return _reached(_imported_by(script, None, late), [str(script.parent), *folders], late)
 
 
-def _reached(names: set[str], folders: list[str]) -> list[str]:
+def _reached(names: set[str], folders: list[str], late: bool = True) -> list[str]:
     """The files of these modules in these folders, and of those that they import there."""
     found: dict[str, str] = {}
     waiting = list(names)
@@ -185,20 +197,21 @@ def _reached(names: set[str], folders: list[str]) -> list[str]:
             continue
         if (spec := _find(name, folders)) and spec.origin and is_users(spec.origin):
             found[name] = spec.origin
-            waiting += _imported_by(Path(spec.origin), spec.parent)
+            waiting += _imported_by(Path(spec.origin), spec.parent, late)
     return sorted(filter(os.path.isfile, found.values()))
 
 
-def _imported_by(file: Path, package: str | None) -> set[str]:
+def _imported_by(file: Path, package: str | None, late: bool) -> set[str]:
     """Each name in its import statements that may be a module, with its parents."""
     if file.suffix not in (".py", ""):
         return set()
     try:
-        tree = ast.parse(file.read_bytes())
+        with originals.opened(str(file)) as source:
+            tree = ast.parse(source.read())
     except (OSError, SyntaxError, ValueError):  # it is no Python, or loading it says why
         return set()
     names = []
-    for node in ast.walk(tree):
+    for node in ast.walk(tree) if late else tree.body:  # a late one is not at the top level
         if isinstance(node, ast.Import):
             names += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom):

@@ -1,27 +1,33 @@
 """How a process that runs the user's code sees the user's files.
 
 Python's ``open``, which ``import`` uses too, reads them from the copy. It writes them where they
-are. So a plug-in keeps its ``__file__``, its working folder and its logs.
+are. So a plug-in keeps its ``__file__``, its working folder and its logs. An audit hook
+hears of what goes past ``open``. See journal/one-fixed-copy.md.
 """
 
-import _io
-import builtins
+import gc
 import io
 import os
 import sys
-from collections.abc import Callable
+import traceback
+from collections.abc import Callable, Iterator
 from functools import wraps
 from importlib import import_module
+from itertools import dropwhile, takewhile
 from pathlib import Path
+from types import FrameType
 from typing import Any, NamedTuple
 
-from gridsieve.plugins import mirror, named
+from gridsieve.plugins import mirror, named, originals
 from gridsieve.plugins.copy import Copy
 from gridsieve.scenario.place import absolute
 
 _plain_open = io.open
 _BEFORE_OPENER = 5  # the arguments of `open` between that and the mode
 _NEW_FILE_MODE = 0o666
+_SPAWNS = {"subprocess.Popen", "os.system", "os.posix_spawn"}
+_OURS = __package__  # whose own look at an original is no read
+_HAS_SPAWNED = "<has started a process>"  # a mark among the locals of a call, which ends with it
 
 
 class View(NamedTuple):
@@ -33,6 +39,8 @@ class View(NamedTuple):
 
 
 current: View | None = None  # of this process and its later forks
+_edits: dict[str, originals.Stamp] = {}  # by path: the edited original at this process's last read
+os.register_at_fork(after_in_child=_edits.clear)
 
 
 def enter(copy: Copy | None, seed: int, out: Path | None = None, is_trial: bool = False) -> None:
@@ -41,9 +49,8 @@ def enter(copy: Copy | None, seed: int, out: Path | None = None, is_trial: bool 
     if copy is None:
         return
     if current is None:
-        # Like the functions that they replace, these do not become methods in a class.
-        builtins.open = io.open = _io.open = staticmethod(_open)
-        os.rename, os.replace = _noting(os.rename), _noting(os.replace)
+        _replace_open()
+        sys.addaudithook(_hear)
         sys.dont_write_bytecode = True  # it would be taken for that of an edited original
     folder = os.path.join(os.path.abspath(out or copy.root), "")
     current = View(copy, seed, folder, set(copy.traits.logs), is_trial)
@@ -52,11 +59,6 @@ def enter(copy: Copy | None, seed: int, out: Path | None = None, is_trial: bool 
     if copy.is_whole:
         os.chdir(copy.place(copy.homes[0]))
         sys.path[:] = map(copy.place, sys.path)
-
-
-def command(words: list[str]) -> list[str]:
-    """A program's, as it is to be run."""
-    return current.copy.command(words) if current else words
 
 
 def has(file: str) -> bool:
@@ -76,6 +78,16 @@ def read(file: str) -> bytes:
     entry = current.copy.find(os.path.abspath(file)) if current else None
     source = current.copy.content(entry) if current and entry and entry.is_copied else Path(file)
     return source.read_bytes()
+
+
+def _replace_open() -> None:
+    """In `builtins` and `io`, and in each library that has kept it, as NumPy has."""
+    ours = staticmethod(_open)  # like the built-in, it does not become a method in a class
+    gc.unfreeze()  # or the search would pass over what a worker has inherited
+    for holder in gc.get_referrers(_plain_open):
+        if type(holder) is dict and holder is not globals() and holder is not vars(_open):
+            holder.update({key: ours for key, one in holder.items() if one is _plain_open})
+    gc.freeze()
 
 
 @wraps(_plain_open)
@@ -105,8 +117,27 @@ def _reader(copy: Copy, path: str) -> Callable[[str, int], int] | None:
     if path.endswith(".pyc") and "__pycache__" in path:
         raise FileNotFoundError(path)  # so that the source is read
     if (entry := copy.find(path)) and entry.is_copied:
+        if copy.differs(entry) and entry.stamp and not path.endswith(".py"):
+            _require_an_edit(copy, path)
         return lambda _, flags: os.open(copy.content(entry), flags)
     return None
+
+
+def _require_an_edit(copy: Copy, path: str) -> None:
+    """The copy must not stand in for an answer that a solver has just written for its caller."""
+    now = originals.stamp(path)
+    if _edits.setdefault(path, now) != now or any(_HAS_SPAWNED in one.f_locals for one in _calls()):
+        copy.fail(path, "it may be another process's answer")
+
+
+def _calls() -> Iterator[FrameType]:
+    """Those of the user's code that are under way."""
+
+    def is_ours(frame: FrameType) -> bool:
+        return str(frame.f_globals.get("__name__")).startswith("gridsieve.")
+
+    frames = dropwhile(is_ours, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
+    return takewhile(lambda frame: not is_ours(frame), frames)
 
 
 def _appender(view: View) -> Callable[[str, int], int]:
@@ -121,11 +152,14 @@ def _appender(view: View) -> Callable[[str, int], int]:
     return append
 
 
-def _noting(move: Callable[..., None]) -> Callable[..., None]:
-    @wraps(move)
-    def noted(src: Any, dst: Any, **folders: Any) -> None:
-        if current and not folders and (path := _users_path(current, dst)):
+def _hear(event: str, given: tuple[Any, ...]) -> None:
+    if event in _SPAWNS:
+        for call in _calls():
+            call.f_locals[_HAS_SPAWNED] = True
+    elif current and event == "os.rename" and (path := _users_path(current, given[1])):
+        current.copy.note_output(path)
+    elif current and event == "open" and sys._getframe(1).f_globals.get("__package__") != _OURS:
+        if (path := _users_path(current, given[0])) and given[2] & (os.O_WRONLY | os.O_RDWR):
             current.copy.note_output(path)
-        move(src, dst, **folders)
-
-    return staticmethod(noted)
+        elif path and (entry := current.copy.find(path)) and current.copy.differs(entry):
+            current.copy.fail(path, "a plug-in has opened the original")

@@ -83,7 +83,6 @@ class History:
     orders: list[int]  # the indexes of the injected events
     cuts: dict[int, Cut]  # the hijacks that an injected reinstatement has ended
     keys: PublicKeys
-    key_seed: bytes = b""
     is_taped: bool = False
 
     @property

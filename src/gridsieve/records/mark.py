@@ -1,5 +1,7 @@
 """A run's mark: what every host and epoch of one run has in common."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 
@@ -13,6 +15,13 @@ class Mark(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     plug_ins: dict[str, str] = {}  # the digest of each one's code, by ``file.py:Class``
     secret: str = ""  # a check value, which does not give the secret away
     files: dict[str, str] = {}  # the digests of programs and data, by the word that names each
+
+
+def united(marks: Iterable[Mark | None]) -> Mark | None:
+    """Of one run's parts, each of which may have read files that the others have not."""
+    known = [mark for mark in marks if mark]
+    files = {name: digest for mark in reversed(known) for name, digest in mark.files.items()}
+    return msgspec.structs.replace(known[0], files=files) if known else None
 
 
 def difference(ours: Mark, theirs: Mark) -> str | None:

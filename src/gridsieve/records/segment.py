@@ -150,4 +150,3 @@ class Segment(Struct, omit_defaults=True):
     failed_round: int | None = None  # the first that they may have affected, if that is known
     cpu_seconds: float = 0.0  # of this stream so far
     end: Ending | None = None  # in the last one, if it was ended in good order
-    key_seed: bytes = b""  # only at an island's end: a replay needs the same keys

@@ -1,30 +1,34 @@
-"""The seed of the controllers' keys, which a replay needs, in a run that may never end.
+"""The seed of a live run's signing keys, which its replay needs.
 
-Whoever has it can sign as any controller. So a log gets it only at its end, and until then it lies
-beside the log, where only the run's user can read it.
+Whoever has it can sign as any controller, and folders are passed on. So it is in no folder, log or
+store, but with the user who made the run. See journal/where-the-keys-seed-is-kept.md.
 """
 
-from collections.abc import Iterable
+import hashlib
+import os
 from contextlib import suppress
 from pathlib import Path
 
-from gridsieve.records.raw import FOLDER
-from gridsieve.runfolder import names
 from gridsieve.system import folders
 
 PURPOSE = "keys"  # for which it is derived from the secret
-_BYTES = 32
 
 
-def keep(folder: Path, seed: bytes, *, sync: bool = True) -> None:
-    if seed and kept([folder]) != seed:
-        folders.make(folder / FOLDER, sync=sync)
-        folders.replace(folder / FOLDER / names.KEY_SEED, seed, sync=sync, mode=0o600)
+def keep(run: str, seed: bytes) -> None:
+    """``run`` is as in run.json. A run does not depend on a home folder that can be written."""
+    if seed and not kept(run):
+        with suppress(OSError, RuntimeError):
+            _path(run).parent.mkdir(0o700, parents=True, exist_ok=True)
+            folders.replace(_path(run), seed, mode=0o600)
 
 
-def kept(places: Iterable[Path]) -> bytes:
-    """Empty if none of these folders has one that this user may read."""
-    for folder in places:
-        with suppress(OSError), open(folder / FOLDER / names.KEY_SEED, "rb") as file:
-            return file.read(_BYTES)
+def kept(run: str) -> bytes:
+    """Empty if this user has not made that run here."""
+    with suppress(OSError, RuntimeError):
+        return _path(run).read_bytes()
     return b""
+
+
+def _path(run: str) -> Path:
+    state = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state"
+    return Path(state, "gridsieve/keys", hashlib.sha256(run.encode()).hexdigest()[:32])

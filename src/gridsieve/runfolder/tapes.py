@@ -50,7 +50,6 @@ class Head(Struct):
     events: dict[int, Event]  # the island's, by their indexes
     starts: list[Start]
     until: int  # the tape has nothing to go by from this round on
-    key_seed: bytes  # of the controllers' keys; empty if gathering found none
 
 
 def path(folder: Path, number: int) -> Path:

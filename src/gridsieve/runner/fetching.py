@@ -44,7 +44,7 @@ def from_afar(
             with holding():
                 _take(found, out, verdicts, note)
                 if found.ledger.verdict is None:
-                    _derive_key_seed(found, out, hosts)
+                    _derive_key_seed(found, hosts)
     return [part] if part else []
 
 
@@ -103,12 +103,13 @@ def _take(found: Found, out: Path, verdicts: Verdicts, note: Note) -> None:
     found.copy_to(out, None, [], note)
 
 
-def _derive_key_seed(found: Found, out: Path, hosts: Hosts) -> None:
+def _derive_key_seed(found: Found, hosts: Hosts) -> None:
     """A store can be read without the run's secret. The replay then has other keys."""
     with suppress(InputError):
         start, secret = found.ledger.start, hosts.secret()
         if start.terms.get(terms.SECRET) == terms.check_value(secret, start.author):
-            key_seed.keep(out, terms.key(secret, start.author, key_seed.PURPOSE))
+            seed = terms.key(secret, start.author, key_seed.PURPOSE)
+            key_seed.keep(log.run_id(start.author).hex(), seed)
 
 
 def _is_complete(out: Path) -> bool:

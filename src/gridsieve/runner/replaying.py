@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import shlex
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -17,6 +16,7 @@ from gridsieve.engine import replay as engine
 from gridsieve.engine.progress import Progress
 from gridsieve.engine.replay.survey import Survey, survey
 from gridsieve.errors import InputError
+from gridsieve.runner import recording, trust
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario.model import Control, Island, Scenario
 from gridsieve.scenario.place import Place
@@ -25,11 +25,6 @@ from gridsieve.system import folders
 from gridsieve.system import workers as pools
 
 Steered = TypeVar("Steered", Control, Island)
-
-_ASK = (
-    "{folder}: a replay would run this folder's code, with your rights: {code}. "
-    "If you trust it, give --trust-code"
-)
 
 
 class Code(NamedTuple):
@@ -64,7 +59,7 @@ def replay(
     if debug is not None:
         programmed = [node for one in as_run.programs for node in one.nodes]
         Place("--debug").choose("node with a program", debug, programmed)
-    with using_code(folder, as_run, policy, programs, trust_code) as code:
+    with using_code(original, as_run, policy, programs, trust_code) as code:
         surveys = list(pools.each(partial(survey, original), numbers, workers))
         options = {"traced": trace, "debugged": debug, "workers": workers, "progress": progress}
         fill(out, original, surveys, code, **options)
@@ -72,22 +67,21 @@ def replay(
 
 @contextmanager
 def using_code(
-    folder: Path,
+    original: engine.Original,
     as_run: Scenario,
     policy: str | type | None,
     programs: Sequence[Sequence[str]],
     trust_code: bool,
 ) -> Iterator[Code]:
-    given = _given(policy, programs)
+    folder, given = original.named, _given(policy, programs)
     scenario = _with_code(as_run, given, policy is not None)
-    replaced = (
-        names_of_code(given) if policy is None else [given.control.policy, *names_of_code(given)]
-    )
-    if (own := [one for one in names_of_code(scenario) if one not in replaced]) and not trust_code:
-        raise InputError(_ASK.format(folder=folder, code=", ".join(own)))
-    # Even the user's own policy could import a module from the folder's copy.
-    with plugins.stored(folder, given) if trust_code else nullcontext(), plugins.fixed(scenario):
+    replaced = [*([] if policy is None else [given.control.policy]), *trust.names_of_code(given)]
+    trust.require(folder, scenario, trust_code, replaced)
+    read = original.info.mark.files if original.info.mark else {}
+    with trust.stored(folder, trust_code, given, read), plugins.fixed(scenario):
         precheck(scenario, str(folder), plug_ins=True)
+        if replaced:  # `stealth` goes as far as the new code lets it, as in a new run
+            scenario = recording.rehearsed(scenario, "live", None)
         beside = dict(scenarios.attachments(scenario)) | plugins.attachments(scenario)
         yield Code(scenario, [*dict.fromkeys(replaced)], beside)
 
@@ -99,11 +93,6 @@ def fill(
         engine.replay(original, surveys, code.scenario, out, replaced=code.replaced, **options)
 
 
-def names_of_code(scenario: Scenario) -> list[str]:
-    commands = (shlex.join(one.command) for one in scenario.programs)
-    return list(dict.fromkeys([*plugins.specs(scenario), *commands]))
-
-
 def _given(policy: str | type | None, commands: Sequence[Sequence[str]]) -> Scenario:
     """A scenario that has nothing of note but this code, which is so checked and located."""
     island = {"name": "any", "controllers": 4 + len(commands)}
@@ -112,7 +101,10 @@ def _given(policy: str | type | None, commands: Sequence[Sequence[str]]) -> Scen
 
 
 def only(scenario: Scenario, number: int) -> Scenario:
+    """One island. A gate is about the whole run, so it stays only if that is all there is."""
     part = scenarios.split(scenario)[number]
+    if len(scenario.islands) > 1:
+        part = replace(part, expect=None)
     here = set(part.islands[0].nodes)
     programs = [replace(one, nodes=[n for n in one.nodes if n in here]) for one in part.programs]
     return replace(part, programs=[one for one in programs if one.nodes])

@@ -1,11 +1,13 @@
-"""A virtual run that the caller takes a round at a time, in its own process."""
+"""A virtual run that the caller takes a round at a time."""
 
 from __future__ import annotations
 
+import dataclasses
 import math
 import shutil
+import weakref
 from collections.abc import Callable, Collection, Mapping
-from contextvars import copy_context
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -13,16 +15,18 @@ from msgspec.structs import replace
 
 from gridsieve import plugins
 from gridsieve import scenario as scenarios
-from gridsieve.engine.node import outfit
+from gridsieve.control.screened import Screened
 from gridsieve.engine.virtual import agents, fleet
 from gridsieve.engine.virtual.agents import Lie, Observation
-from gridsieve.engine.virtual.island import Job, Watcher, island_rounds, secret_of
-from gridsieve.engine.virtual.world import Station, World
+from gridsieve.engine.virtual.island import Job
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.firmware import program
 from gridsieve.gathering.gather import gather
-from gridsieve.records.raw import Notes
+from gridsieve.plugins import fixing
+from gridsieve.plugins.named import Role
 from gridsieve.runner import recording
 from gridsieve.runner.precheck import precheck
+from gridsieve.runner.stepped_island import IslandProcess, SteppedIsland
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
@@ -44,32 +48,51 @@ class Simulation(Generic[Result]):
         self.round = 0  # the next to run
         self.rounds = scenario.rounds
         self.roles = dict(roles)
-        self._out, self._conclude = out, conclude
-        self._policies = [scenario.control_of(island).policy for island in scenario.islands]
-        self._worlds: dict[str, World] = {}  # by island
-        self._stations: dict[str, Station] = {}  # the agents'
+        self._named, self._out, self._conclude = out, out.absolute(), conclude
+        self._islands: dict[str, SteppedIsland | IslandProcess] = {}  # by name
+        self._neighbors: dict[str, list[str]] = {}  # by agent
         self._is_stopping = False
         self._result: list[Result] = []
-        self._context = copy_context()
-        nodes = [node for island in scenario.islands for node in island.nodes]
-        for node, role in roles.items():
-            Place("agents").choose("node", node, nodes)
-            Place("agents").choose("role", role, ROLES)
-        with plugins.fixed(scenario):
-            precheck(scenario, scenario.name, plug_ins=True)
-            self._scenario = _with_agents(recording.rehearsed(scenario, "virtual", None), roles)
-            with recording.claim(self._scenario, out, "virtual", None, sync=True):
-                job = fleet.job_of(self._scenario, out, True, None, None)
-        job.foreign, job.copy, job.worlds = False, None, self._world
-        self._islands = [island_rounds(job, number, self) for number in range(len(job.parts))]
+        _check_agents(scenario, roles)
+        with ExitStack() as exits:
+            copy = plugins.current()
+            if copy is None and plugins.has_users_code(scenario):
+                copy = exits.enter_context(fixing.lasting())
+            with plugins.using(copy), plugins.fixed(scenario):
+                precheck(scenario, scenario.name, plug_ins=True)
+                self._scenario = _with_agents(recording.rehearsed(scenario, "virtual", None), roles)
+                code = plugins.attachments(scenario)
+                with recording.claim(self._scenario, out, "virtual", None, True, code):
+                    job = fleet.job_of(self._scenario, out, True, None, None)
+                self._begin(dataclasses.replace(job, foreign=False, copy=copy), scenario)
+            self._end_copy = weakref.finalize(self, exits.pop_all().close)
         self._advance({})  # as far as their starts
+        for island in self._islands.values():
+            self._neighbors |= island.neighbors()
+
+    def _begin(self, job: Job, scenario: Scenario) -> None:
+        """Classes alone run in this process, whose files no copy can stand in for."""
+        is_apart = bool(plugins.files(scenario) or scenario.programs)
+        for number, part in enumerate(scenarios.split(scenario)):
+            given = dataclasses.replace(job), number, self.roles, part.control.policy
+            island: SteppedIsland | IslandProcess
+            if is_apart and plugins.has_users_code(part):
+                island = IslandProcess(*given, fresh=not plugins.needs_fork(scenario))
+            else:
+                island = SteppedIsland(*given)
+                if plugins.specs(part):
+                    island.draw_apart(part)
+            self._islands[part.islands[0].name] = island
+        for entry in job.copy.entries() if job.copy and not is_apart else ():
+            if job.copy and entry.role is Role.NAMED:  # nothing tells if it is a log
+                job.copy.note_output(entry.path)
 
     @property
     def is_over(self) -> bool:
         return self.round >= self.rounds or self._is_stopping
 
     def neighbors(self, agent: str) -> list[str]:
-        return list(self._stations[agent].kit.neighbor_names)
+        return list(self._neighbors[agent])
 
     def step(self, actions: Mapping[str, Any] = {}) -> dict[str, Observation]:
         """Run one round. Returns what each agent then knows, unless its node is down.
@@ -78,45 +101,47 @@ class Simulation(Generic[Result]):
         """
         if self.is_over:
             raise InputError(f"the run is over after {self.round} rounds; call finish()")
-        self._advance({agent: self._checked(agent, action) for agent, action in actions.items()})
-        self.round += 1
-        return {
-            agent: agents.observe(station.node.knows(), station.kit.neighbor_names)
-            for agent, station in self._stations.items()
-            if station.node is not None
-        }
+        checked = {agent: self._checked(agent, action) for agent, action in actions.items()}
+        with fleet.deferred_signals(lambda: None):  # Ctrl-C comes between two rounds
+            seen = self._advance(checked)
+            self.round += 1
+        return seen
 
     def voltage_error(self, agent: str) -> float:
         """How far its island's mean voltage truly is from nominal: for a reward, not an agent."""
-        voltage = list(self._worlds[agent.partition("/")[0]].plant.voltage)
-        return abs(math.fsum(voltage) / len(voltage) - 1.0)
+        return self._islands[agent.partition("/")[0]].voltage_error()
 
     def finish(self) -> Result:
         """Make the folder. A run that has rounds left is judged as one that was stopped."""
         if not self._result:
-            self._is_stopping = True
-            for island in self._islands:
-                for _ in island:
-                    pass
+            self._end()
             info = gather(self._out, scenario=self._scenario, workers=1)
-            self._result.append(self._conclude(self._out))
+            is_here = self._named.absolute() == self._out
+            self._result.append(self._conclude(self._named if is_here else self._out))
             if info.failures:
                 raise SimulatorError(info.failures[0])
         return self._result[0]
 
     def discard(self) -> None:
         """End it without a verdict, and remove its folder, unless it has been finished."""
-        if not self._result and self._islands:
-            self._is_stopping, self._islands = True, []
-            for world in self._worlds.values():
-                world.close()
+        if not (self._result or self._is_stopping):
+            self._end()
             shutil.rmtree(self._out)
 
-    def _advance(self, actions: Mapping[str, Any]) -> None:
-        self._context.run(agents.ACTIONS.set, actions)
-        for island in self._islands:
-            if self._context.run(next, island, None) is None:  # it has failed
+    def _end(self) -> None:
+        self._is_stopping = True
+        for island in self._islands.values():
+            island.end()
+        self._end_copy()
+
+    def _advance(self, actions: Mapping[str, Any]) -> dict[str, Observation]:
+        seen: dict[str, Observation] = {}
+        for island in self._islands.values():
+            if (its := island.step(actions)) is None:  # it has failed
                 self.finish()
+                raise SimulatorError(f"the run was cut short in round {self.round}")
+            seen |= its
+        return seen
 
     def _checked(self, agent: str, action: Any) -> Any:
         place = Place("actions")
@@ -126,46 +151,19 @@ class Simulation(Generic[Result]):
             if not all(map(math.isfinite, lie)):
                 raise place.error(f"{agent}: a lie must be finite, and not {lie}")
             return lie
-        near = self._stations[agent].kit.neighbor_names
+        near = self._neighbors[agent]
         return {
             place.choose("neighbor", name, near): place.choose("mark", mark, agents.MARKS)
             for name, mark in action.items()
         }
 
-    def _world(
-        self, job: Job, number: int, note: Callable[[bytes], object], watcher: Watcher, _: object
-    ) -> World:
-        """The other nodes of a detector's island run the policy itself, which is faster."""
-        part, policy = job.parts[number], self._policies[number]
-        if policy == "screened" != part.control.policy:
-            policy = classes.spec(agents.Bystander)
-        control = replace(part.control, policy=policy)
-        kits = [
-            kit
-            if self.roles.get(kit.name) == "detector"
-            else kit._replace(scenario=replace(kit.scenario, control=control))
-            for kit in outfit.kits(part, secret_of(part), job.event_numbers[number])
-        ]
-        world = World(part, kits, Notes(note), watcher.isolated, None, None)
-        self._worlds[part.islands[0].name] = world
-        self._stations |= {
-            one.kit.name: one for one in world.stations if one.kit.name in self.roles
-        }
-        return world
 
-    # As the islands' ``Watcher``:
-
-    def advanced(self, number: int, rounds: int) -> None:
-        pass
-
-    def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
-        pass
-
-    def stop(self) -> None:
-        self._is_stopping = True
-
-    def stopping(self) -> bool:
-        return self._is_stopping
+def _check_agents(scenario: Scenario, roles: Mapping[str, str]) -> None:
+    nodes, place = [node for island in scenario.islands for node in island.nodes], Place("agents")
+    for node, role in roles.items():
+        own = program.of_node(scenario, place.choose("node", node, nodes))
+        if place.choose("role", role, ROLES) == "detector" and own and own.screens:
+            raise place.error(f"{node} runs a program that screens, so only that marks neighbors")
 
 
 def _with_agents(scenario: Scenario, roles: Mapping[str, str]) -> Scenario:
@@ -178,8 +176,8 @@ def _with_agents(scenario: Scenario, roles: Mapping[str, str]) -> Scenario:
     for island in scenario.islands:
         control = scenario.control_of(island)
         if having("detector", island.nodes):
-            base: type = plugins.policy(replace(scenario, control=control))
-            spec = classes.spec(agents.with_detectors(base))
+            base = classes.find(control.policy) or plugins.POLICIES.get(control.policy, Screened)
+            spec = classes.spec(agents.with_detectors(base))  # a file's is made where that runs
             island = replace(island, policy=spec, options=control.options)
         islands.append(island)
     tables = scenarios.to_dict(replace(scenario, islands=islands))

@@ -22,6 +22,11 @@ def spec(plug_in: type) -> str:
     return new
 
 
+def adopt(known: str, plug_in: type) -> None:
+    """Give one of gridsieve's own classes the name that it has in another process."""
+    _classes[known] = plug_in
+
+
 def is_spec(text: str) -> bool:
     return bool(_PREFIX.match(text))
 

@@ -5,6 +5,8 @@ import os
 import resource
 import time
 from contextlib import suppress
+from glob import glob
+from stat import S_IRUSR, S_IWUSR
 from typing import NamedTuple
 
 from gridsieve._native import syscalls
@@ -185,6 +187,16 @@ def open_files() -> dict[int, int]:
     """The flags of each of the ``open_descriptors`` that is of a regular file."""
     regular = (one for one in open_descriptors() if os.path.isfile(f"/proc/self/fd/{one}"))
     return {one: fcntl.fcntl(one, fcntl.F_GETFL) for one in regular}
+
+
+def files_being_written(pid: int) -> list[str]:
+    """The regular files that a process, or one that it has started, can only write to."""
+    found = []
+    for link in (one for member in family(pid) for one in glob(f"/proc/{member}/fd/*")):
+        with suppress(OSError):  # it has just been closed
+            if os.lstat(link).st_mode & (S_IRUSR | S_IWUSR) == S_IWUSR and os.path.isfile(link):
+                found.append(os.readlink(link))
+    return found
 
 
 def read_files() -> list[int]:

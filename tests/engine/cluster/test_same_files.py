@@ -272,7 +272,7 @@ def test_a_log_that_another_host_empties_is_no_changed_input(part, write, tmp_pa
 
 
 TELLS_AFTER_THE_OTHERS_ROUNDS = """
-import asyncio
+import asyncio, os
 from gridsieve.engine.cluster import inputs
 from gridsieve.engine.live.cell import Cell
 async def settle(self, member, *given, real=inputs.Inputs.settle, **more):
@@ -283,7 +283,7 @@ def fetch_past(self, real=Cell._fetch_past):
     while open("log.txt").read() == "earlier":
         inputs.time.sleep(0.05)
     return real(self)
-if "SECOND" in inputs.os.environ:
+if "SECOND" in os.environ:
     inputs.Inputs.settle = settle
 Cell._fetch_past = fetch_past
 """

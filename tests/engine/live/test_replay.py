@@ -182,16 +182,27 @@ def test_a_folders_code_runs_only_with_the_flag(live, shell):
 def test_a_breakpoint_stops_time_and_no_watchdog_ends_it(live, shell):
     stop = "            breakpoint() if own.round == 95 else None\n            return super"
     (shell.folder / "stops.py").write_text(POLICY.replace("            return super", stop))
-    hasty = "from gridsieve.engine.virtual import supervisor; supervisor.HANG_S = 0.0"
+    hasty = "from gridsieve.engine.virtual import supervisor; supervisor.HANG_S = 2.0"
     words = ["replay", live, "--out", "new", "--island", "isle-1", "--policy", "stops.py:Mine"]
     done = subprocess.run(
         [sys.executable, "-c", f"{hasty}; from gridsieve import cli; cli.main()", *words],
-        input="import time; time.sleep(0.5); print('at', own.round)\nc\n",
+        input="import time; time.sleep(2.5); print('at', own.round)\nc\n",
         cwd=shell.folder,
         capture_output=True,
         text=True,
     )
     assert "at 95" in done.stdout and "Every row is identical" in done.stdout, done.stderr
+
+
+def test_but_code_that_hangs_fails_a_replay_as_it_does_a_run(live, shell):
+    (shell.folder / "hangs.py").write_text(POLICY.replace("return super()", "while 1: pass #", 1))
+    hasty = "from gridsieve.engine.virtual import supervisor; supervisor.HANG_S = 1.0"
+    words = ["replay", live, "--out", "new", "--island", "isle-1", "--policy", "hangs.py:Mine"]
+    done = subprocess.run(
+        [sys.executable, "-c", f"{hasty}; from gridsieve import cli; cli.main()", *words],
+        **{"input": "", "cwd": shell.folder, "capture_output": True, "text": True, "timeout": 120},
+    )
+    assert done.returncode == 3 and "hangs.py:Mine did not return" in done.stdout + done.stderr
 
 
 @pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")
@@ -344,20 +355,23 @@ def test_a_round_that_a_kill_cut_short_commits_nothing_in_the_replay_either(star
 def test_a_run_that_was_killed_replays_as_far_as_it_was_logged(start, write, shell, monkeypatch):
     """From its own folder, and from its store by whoever knows the secret."""
     write(scenario(50_000, {"at": 20, "do": "hijack", "nodes": ["isle-0/2"], "attack": "garbage"}))
+    monkeypatch.setenv("XDG_STATE_HOME", str(shell.folder / "owners"))
     run = start("out", "--store", place := shell.folder / "store")
     run.says("isolated")
     run.wait(30)
     run.kill()
-    seed = run.out / "records/keys.seed"
-    assert seed.stat().st_mode & 0o777 == 0o600
-    readable = (one for top in (run.out, place) for one in top.rglob("*") if one.is_file())
-    assert [one for one in readable if seed.read_bytes() in one.read_bytes()] == [seed]
     for folder, secret in (("insider", SECRET), ("outsider", SECRET[::-1])):
         monkeypatch.setenv("GRIDSIEVE_SECRET", secret)
+        monkeypatch.setenv("XDG_STATE_HOME", str(shell.folder / f"{folder}s"))
         shell("gather", folder, "--store", place, "--no-report", expect=3)
     assert api.replay(shell.folder / "outsider").verdict.replay.changed == ["other keys"]
     shell("gather", run.out, "--no-report", expect=3)
-    for folder in (shell.folder / "insider", run.out):
+    (seed,) = shell.folder.glob("owners/gridsieve/keys/*")
+    assert seed.stat().st_mode & 0o777 == 0o600
+    readable = (one for top in (run.out, place) for one in top.rglob("*") if one.is_file())
+    assert not [one for one in readable if seed.read_bytes() in one.read_bytes()]
+    for folder, user in ((shell.folder / "insider", "insiders"), (run.out, "owners")):
+        monkeypatch.setenv("XDG_STATE_HOME", str(shell.folder / user))
         again = api.replay(folder).verdict
         assert again.replay.identical and again.replay.changed == []
     assert again.rounds_run == run.summary["rounds_run"] and again.status == "inconclusive"

@@ -5,7 +5,6 @@ that the ledger lacks as it finds them. The first of a file stands, unless any h
 """
 
 import asyncio
-import os
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -16,8 +15,9 @@ from msgspec import msgpack
 from gridsieve.errors import InputError
 from gridsieve.ledger.member import Member
 from gridsieve.ledger.state import Ledger
-from gridsieve.plugins.copy import MISSING, OUTPUT, Copy, digest_of
+from gridsieve.plugins.copy import OUTPUT, Copy
 from gridsieve.plugins.named import Role
+from gridsieve.plugins.originals import MISSING
 
 _TOPIC = "inputs"
 _LOOK_S = 0.1
@@ -56,12 +56,8 @@ class Inputs:
 
     def _differing_at_hand(self, entered: Digests) -> str | None:
         """It compares also the files that a plug-in would find."""
-        own = self._copy.digests()
-        for name in entered.keys() - own.keys():
-            found = {digest_of(os.path.join(home, name)) for home in self._copy.homes} - {MISSING}
-            if len(found) == 1:
-                own[name] = found.pop()
-        return _differing(own, entered, MISSING)
+        self._copy.recall({name: one for name, one in entered.items() if one != MISSING})
+        return _differing(self._copy.digests(), entered, MISSING)
 
     async def settle(self, member: Member, wait_s: float, *, is_founder: bool) -> None:
         """Once plug-ins have started. A file that the founders lacked may have been made since."""
@@ -79,17 +75,19 @@ class Inputs:
         await asyncio.to_thread(self._take_outputs, _entered(ledger))
 
     async def keep_telling(self, member: Member) -> None:
-        """Of the files that plug-ins first write later on. It takes the others' word of theirs."""
+        """Of the files that plug-ins first read or write later on. It takes the others' word."""
         told = heard = 0
         while True:
             await asyncio.sleep(_LOOK_S)
             if (notes := len(member.ledger.notes.get(_TOPIC, []))) > heard:
                 await asyncio.to_thread(self._take_outputs, _entered(member.ledger))
                 heard = notes
-            count = await asyncio.to_thread(self._copy.count_outputs)
+            count = await asyncio.to_thread(self._copy.count_files)
             if count > told and member.id in _tellers(member.ledger):
                 own = await asyncio.to_thread(self._copy.digests)
-                if await self._tell(member, {name: OUTPUT for name in own if own[name] == OUTPUT}):
+                if self._seals:  # then a new input is of a start, which `settle` compares
+                    own = {name: OUTPUT for name in own if own[name] == OUTPUT}
+                if await self._tell(member, own):
                     told = count
 
     async def _tell(self, member: Member, own: Digests) -> bool:

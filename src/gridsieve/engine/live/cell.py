@@ -36,7 +36,6 @@ from gridsieve.records.info import HostRecord, RunInfo
 from gridsieve.records.observations import Broken, LateStart, Note, Observation
 from gridsieve.records.orders import End
 from gridsieve.records.segment import Start
-from gridsieve.runfolder import key_seed
 
 State = Literal["running", "stopped", "ended"]
 
@@ -83,9 +82,6 @@ class Cell(PartThread):
         first = self._rounds = restored.first
         self._start = self._start_record(first)
         self._recorder = Recorder(part, restored.states, first, self._start)
-        # Even an epoch without a round may be the last.
-        self._recorder.key_seed = part.key(key_seed.PURPOSE)
-        key_seed.keep(part.folder, self._recorder.key_seed)
         self._recorder.add(*restored.found)
         dispatching = host.desk.dispatcher(restored.states, self._recorder.add, first)
         self._dispatcher: Dispatcher = exits.enter_context(dispatching)
@@ -228,6 +224,7 @@ class Cell(PartThread):
 
     def _finish(self, end: End) -> None:
         """An island cannot end before it has passed over every order, even the last-minute ones."""
+        self._start.mark = self._seat.mark()  # with the files that were first read meanwhile
         last = self._send(self._recorder.close(self._rounds, end), "running")
         if self._fetching is not None and self._fetching.is_done() and self._fetching.result():
             self._fetching = None  # the store may have mended since

@@ -67,6 +67,7 @@ class Desk:
     def open(self) -> Iterator[None]:
         """Leaving it tells the last news."""
         seat, told = self._seat, (self._progress, self._verdicts.announced)
+        key_seed.keep(seat.mark().run, seat.key(key_seed.PURPOSE))
         news = News(self._scenario, seat, self._logs, *told, self._period_s)
         seat.serve(following.TOPIC, self._logs.answer)
         seat.serve(injector.TOPIC, self._answer)

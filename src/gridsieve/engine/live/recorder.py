@@ -34,7 +34,6 @@ class Recorder:
     def __init__(
         self, part: Part, states: dict[int, IslandState], first: int, start: Start
     ) -> None:
-        self.key_seed = b""
         self._run, self._states, self._start, self._rounds = part.run, states, start, first
         self._tape_end = taped_rounds(part.scenario) + TAPE_SLACK_ROUNDS
         self._plant_sizes = plant_sizes(part.scenario)
@@ -113,8 +112,6 @@ class Recorder:
     def close(self, rounds: int, end: Ending) -> list[bytes]:
         """The last frame is a checkpoint, and repeats the start in case that is lost."""
         self._next.start, self._next.end = self._start, end
-        if end != "released":
-            self._next.key_seed = self.key_seed
         self._until_checkpoint = 0
         return self.cut(rounds)[0]
 

@@ -11,6 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gridsieve import plugins
 from gridsieve.engine import virtual
 from gridsieve.engine.progress import Progress
 from gridsieve.engine.replay import trace
@@ -19,13 +20,14 @@ from gridsieve.engine.replay.original import Original
 from gridsieve.engine.replay.playback import Playbacks
 from gridsieve.engine.replay.survey import KEPT_ROUNDS, Survey
 from gridsieve.gathering.gather import gather
-from gridsieve.judge import outside
+from gridsieve.judge import hosts, outside
 from gridsieve.judge.tables import records
+from gridsieve.judge.verdict import OutsideFault
 from gridsieve.records import tape
 from gridsieve.records.faults import THINNED, Fault
 from gridsieve.records.info import Difference, Replay, RunInfo
 from gridsieve.records.segment import PLANT
-from gridsieve.runfolder import manifest, names, tables, tapes
+from gridsieve.runfolder import key_seed, manifest, names, tables, tapes
 from gridsieve.runfolder.damage import Damage, raise_or_collect
 from gridsieve.scenario import event_numbers
 from gridsieve.scenario.model import Scenario
@@ -65,7 +67,7 @@ def replay(
             own = gather(hidden, scenario=scenario, **options)
             info = _as_live(original, scenario, own, replaced)
             info.replay = _compare(original, surveys, scenario, hidden, own, workers)
-            info.replay.changed = [*replaced, *_other_changes(original, surveys)]
+            info.replay.changed = [*replaced, *_other_changes(original, surveys, scenario)]
             _add_measured(original, surveys, scenario, hidden, info)
             info.save(hidden, sync=False)
             for path in hidden.iterdir():
@@ -73,15 +75,27 @@ def replay(
                     path.replace(out / path.name)
         finally:
             shutil.rmtree(hidden)
-        if len(surveys) == len(original.scenario.islands):
-            outside.keep(outside.stored(original.folder), out)
+        outside.keep([*_told(original, scenario)], out)
         manifest.write(out)
 
 
-def _other_changes(original: Original, surveys: list[Survey]) -> Iterator[str]:
+def _told(original: Original, scenario: Scenario) -> Iterator[OutsideFault]:
+    """The live run's outside faults, less the nodes that are not replayed."""
+    nodes = {node for island in scenario.islands for node in island.nodes}
+    for fault in outside.stored(original.folder):
+        if (here := [node for node in fault.nodes if node in nodes]) or fault.hosts:
+            yield replace(fault, nodes=here)
+
+
+def _other_changes(original: Original, surveys: list[Survey], scenario: Scenario) -> Iterator[str]:
+    then, code = original.info.mark.files if original.info.mark else {}, scenario.programs
+    commands = {Path(word).name for program in code for word in program.command}
+    for name, digest in plugins.digests(scenario)[1].items():
+        if then.get(name, digest) not in digest and name not in commands:
+            yield name
     if original.info.mark and original.info.mark.version != build():
         yield f"gridsieve {build()}"
-    if not all(one.has_keys for one in surveys):
+    if not original.key_seed:
         yield "other keys"
     if any(one.dropped or one.deferred for one in surveys):
         yield "a shrunk tape"
@@ -90,7 +104,6 @@ def _other_changes(original: Original, surveys: list[Survey]) -> Iterator[str]:
 def _as_live(original: Original, scenario: Scenario, own: RunInfo, replaced: list[str]) -> RunInfo:
     """What the live run's machines did to these islands, with how far the replay got."""
     live, islands = original.info, {island.name for island in scenario.islands}
-    assert live.mark is not None and own.mark is not None
 
     def is_here(node: str) -> bool:
         return node.partition("/")[0] in islands
@@ -206,4 +219,5 @@ def keep_tape(original: Original, survey: Survey, out: Path) -> None:
         numbers.get(at, at): one for at, one in head.events.items() if at not in survey.dropped
     }
     file.close(replace(head, events=events))
+    key_seed.keep(hosts.read(out).run, original.key_seed)
     manifest.write(out)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.judge import hosts
-from gridsieve.runfolder import manifest, tables, tapes
+from gridsieve.runfolder import key_seed, manifest, tables, tapes
 from gridsieve.scenario.model import Island
 from gridsieve.system.version import __version__
 
@@ -26,13 +26,14 @@ class Original:
     """Raises ``InputError``, with the reason, for a folder that cannot be replayed."""
 
     def __init__(self, folder: Path) -> None:
-        self.folder, self._named = folder.absolute(), folder
+        self.folder, self.named = folder.absolute(), folder
         if not (folder / "run.json").exists():
             raise self.refusal("it holds no run.json" if folder.exists() else "no such folder")
         for damage in manifest.damage(folder):
             raise self.refusal(damage.words)
         self.info = info = hosts.read(folder)
         self.scenario = scenarios.read_resolved(folder / "scenario.toml")
+        self.key_seed = key_seed.kept(info.run)
         if self.scenario.rig:
             raise self.refusal("its plant was a rig, and no tape has what a device did")
         if info.engine != "live":
@@ -47,11 +48,11 @@ class Original:
             )
 
     def refusal(self, cause: str) -> InputError:
-        return InputError(f"{self._named}: cannot be replayed: {cause}")
+        return InputError(f"{self.named}: cannot be replayed: {cause}")
 
     def tape(self, number: int) -> tapes.Tape:
         island = self.scenario.islands[number]
-        manifest.require_rows(self._named, island.name)
+        manifest.require_rows(self.named, island.name)
         if not (path := tapes.path(self.folder, number)).exists():
             raise self.refusal(f"it has no tape of {island.name}")
         return tapes.Tape(path, island.size)

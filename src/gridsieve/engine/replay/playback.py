@@ -35,7 +35,8 @@ class Playbacks:
         watcher: Watcher,
         position: Any,
     ) -> BaseWorld:
-        world = Playback(self.original, self.surveys[number], job, number, note, watcher, position)
+        survey, debugged = self.surveys[number], self.debugged
+        world = Playback(self.original, survey, job, number, note, watcher, position, debugged)
         for node in world.nodes:
             node.is_debugged = node.station.kit.name == self.debugged
             if node.station.kit.name == self.traced:
@@ -53,8 +54,9 @@ class Playback(Stage):
         note: Callable[[bytes], object],
         watcher: Watcher,
         position: Any,
+        debugged: str | None,
     ) -> None:
-        super().__init__(original, survey, job, number, watcher, position)
+        super().__init__(original, survey, job, number, watcher, position, debugged)
         self.plant = PlantPlayer(self)
         self.nodes = [NodePlayer(self, self.plant, station, note) for station in self.stations]
         self.plant.nodes = self.nodes

@@ -286,6 +286,7 @@ class NodePlayer(Player):
             (event.at, keying.reinstatement(self._island.secret, island, at, event.at, kit.place))
             for at in subjects
         ]
+        event = self._island.as_stated(order.number, event)
         self._node.apply(self._island.renumbered(order.number), event, signed, order.rank)
 
     def _boot(self, start: Start, boot: tape.Boot) -> None:

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
-from gridsieve import plugins
 from gridsieve.engine.replay.original import Original
 from gridsieve.records import tape
 from gridsieve.records.segment import PLANT
@@ -25,7 +24,6 @@ Turn = tuple[int, int]  # a round, and a controller's index
 class Survey:
     number: int  # the island's, in the live run
     end: int  # the first round that is not to be replayed
-    has_keys: bool
     events: list[int]  # its indexes in the live run's scenario
     lost: list[tuple[int, int]]  # the spans of rounds in which some part of it has no tape
     # By controller's index, or PLANT: the rounds whose datagrams or samples are read much later.
@@ -72,12 +70,12 @@ def survey(original: Original, number: int, *, lists_early: bool = False) -> Sur
         lost = [(one.logged, min(one.cut, end)) for one in head.starts if not one.ended]
         lost = [(first, until) for first, until in (*lost, (end, rounds)) if first < until]
         numbers = event_numbers(original.scenario)[number]
-        found = Survey(number, end, bool(head.key_seed), numbers, lost)
+        found = Survey(number, end, numbers, lost)
         found.early = [] if lists_early else None
         events = [*head.events.values(), *_of_plant(found, recorded)]
         for place, neighbors in enumerate(island.neighbors()):
             events += _of_node(found, recorded, place, neighbors)
-        _check_events(events, original)
+        _check_events(events, [original.scenario.events[at] for at in numbers])
     except ValueError as error:
         path = tapes.path(original.folder, number).relative_to(original.folder)
         raise original.refusal(f"{path} is damaged: {error}") from None
@@ -135,9 +133,9 @@ def _note_reads(found: Survey, met: tape.Round, neighbors: list[int]) -> None:
             found.awaited[neighbors[slot]].add(sent)
 
 
-def _check_events(events: Iterable[Event], original: Original) -> None:
-    """Only the scenario may name code, since the user has been asked about that."""
-    specs = plugins.specs(original.scenario)
+def _check_events(events: Iterable[Event], stated: list[Event]) -> None:
+    """Only the island's `stated` events may name code, as the user has been asked about those."""
+    specs = {event.attack for event in stated}
     for event in events:
         if event.do not in KINDS or (":" in (event.attack or "") and event.attack not in specs):
             raise ValueError("it has an event that the scenario knows nothing of")

@@ -99,6 +99,10 @@ def with_detectors(base: type) -> type[Policy]:
     """The same policy, but an agent's mark on a neighbor comes before its own."""
 
     class AgentDetector(base):  # type: ignore[misc]
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            self.agents_mark = self._marked
+
         def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
             found: Finding | None = super().judge(own, neighbor)
             return self._marked(neighbor) or found

@@ -59,7 +59,7 @@ def run(
         job.worlds = worlds
         tally = _Tally(job, progress or Silent())
         count = min(workers or pools.cores(), len(job.parts))
-        with folders.running(out), _deferred_signals(tally.stop):
+        with folders.running(out), deferred_signals(tally.stop):
             tally.progress.started(tally.controllers, 1.0)
             if count > 1 or job.foreign:
                 Supervisor(job, tally, count, job.foreign and plugins.needs_fresh(scenario)).run()
@@ -129,7 +129,7 @@ class _Tally:
 
 
 @contextmanager
-def _deferred_signals(stop: Callable[[], None]) -> Iterator[None]:
+def deferred_signals(stop: Callable[[], None]) -> Iterator[None]:
     """Turn Ctrl-C into ``stop()``, and raise it after the block. A second one does not wait."""
     caught: list[tuple[int, float]] = []
     handlers = {

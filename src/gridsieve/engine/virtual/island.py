@@ -61,8 +61,7 @@ class Job:
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
     copy: Copy | None = None  # of the user's files
-    # In place of ``_simulated``, for a replay or for steps. No watchdog then limits the code, and
-    # one island's failure stops no other.
+    # In place of ``_simulated``, for a replay or for steps. One island's failure stops no other.
     worlds: Callable[..., BaseWorld] | None = None
 
 
@@ -101,7 +100,7 @@ def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None)
     """The same in steps. It yields how many rounds have run: after the start, and after each."""
     part, key = job.parts[number], SegmentKey(number, 0, 0)
     file = log.Log(job.out, number, sync=False)
-    start = Start(engine="virtual", mark=job.mark, files=job.files if number == 0 else {})
+    start = _start(job, number)
     if watcher.stopping():
         file.append(log.encode(job.run, Segment(key, start=start, end="interrupted")))
         return
@@ -158,6 +157,10 @@ def island_rounds(job: Job, number: int, watcher: Watcher, position: Any = None)
     world.close()
 
 
+def _start(job: Job, number: int) -> Start:
+    return Start(engine="virtual", mark=job.mark, files=job.files if number == 0 else {})
+
+
 def _cpu_seconds(job: Job) -> float:
     """The user's code has a process to itself, and may start threads and other processes."""
     return kernel.family_cpu_seconds(os.getpid()) if job.foreign else time.thread_time()
@@ -186,6 +189,7 @@ def log_failure(job: Job, number: int, words: str) -> None:
     segment = Segment(
         SegmentKey(number, 0, len(logged)),
         rounds=rounds,
+        start=None if logged else _start(job, number),
         failures=[words],
         failed_round=rounds,
         end="interrupted",

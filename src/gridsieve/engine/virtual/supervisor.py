@@ -51,7 +51,7 @@ class _Worker:
 
 
 def _may_be_debugged(job: Job) -> bool:
-    return os.isatty(0) or job.worlds is not None
+    return os.isatty(0) or bool(getattr(job.worlds, "debugged", None))
 
 
 def _work(job: Job, stop: int, position: int, pipe: Connection) -> None:
@@ -78,8 +78,9 @@ def _run(job: Job, watcher: "_Reporter", number: int) -> None:
     if not job.foreign:
         run_island(job, number, watcher)
         return
-    if _may_be_debugged(job):
+    if _may_be_debugged(job) or job.worlds:
         sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
+        sys.addaudithook(watcher.hear)
     plugins.enter(job.copy, part.seed, job.out)
     draws.begin_island(part.seed, part.islands[0].name)
     run_island(job, number, watcher, watcher.position)
@@ -105,6 +106,11 @@ class _Reporter:
         if position := self.position[0]:
             signal.signal(_GIVE_UP, signal.SIG_IGN)
             raise GivenUp("{}: {} did not return in time to stop".format(*_culprit(part, position)))
+
+    def hear(self, event: str, _: object) -> None:
+        """A node that stands in a debugger does not hang."""
+        if event == "pdb.Pdb":
+            self.position[0] = 0
 
     def advanced(self, number: int, rounds: int) -> None:
         self._far.send(("advanced", number, rounds))

@@ -15,6 +15,7 @@ from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import PROMISES, Harm, Verdict
 from gridsieve.records.mark import Mark, difference
 from gridsieve.runfolder import manifest
+from gridsieve.runner import trust
 from gridsieve.runner.deputy import beside_threads
 from gridsieve.scenario import Scenario
 from gridsieve.system import folders, temporary
@@ -102,9 +103,13 @@ def compare(
     second: str | Path | api.Run | None = None,
     *,
     out: str | Path | None = None,
+    trust_code: bool = False,
     workers: int | None = None,
 ) -> Comparison:
-    """Compare two runs, or a scenario or a run with the same seed less its attacks."""
+    """Compare two runs, or a scenario or a run with the same seed less its attacks.
+
+    ``trust_code`` allows it to run the code that a folder names. A run just made needs none.
+    """
     runs = [_opened(run, workers) for run in (first, second) if _is_run(run)]
     if second is not None and len(runs) < 2:
         wrong = second if _is_run(first) else first
@@ -112,6 +117,8 @@ def compare(
     plan = None
     if second is None:
         scenario = runs[0].scenario if runs else api.resolve(first)  # type: ignore[arg-type]
+        if runs:
+            trust.require(runs[0].folder, scenario, trust_code or runs[0].is_own)
         plan = twins.Twins.of(scenario, runs[0] if runs else None)
     else:
         _check_alike(runs[0].scenario, runs[1].scenario)

@@ -17,7 +17,7 @@ from gridsieve import judge
 from gridsieve.engine import replay as engine
 from gridsieve.engine.replay.survey import Survey, survey
 from gridsieve.errors import InputError
-from gridsieve.runner import replaying
+from gridsieve.runner import replaying, trust
 from gridsieve.system import folders
 from gridsieve.tools.fuzz.shrink import RUNS, TAIL
 from gridsieve.tools.fuzz.trial import Failure, trial_of
@@ -104,8 +104,8 @@ def shrink_run(
     if out and out.exists() and any(out.iterdir()):
         raise folders.taken(out)
     number = _broken_island(original, folder)
-    as_run = replaying.only(original.scenario, number)
-    with replaying.using_code(folder, as_run, policy, programs, trust_code) as code:
+    as_run = structs.replace(replaying.only(original.scenario, number), expect=None)
+    with replaying.using_code(original, as_run, policy, programs, trust_code) as code:
         whole = survey(original, number, lists_early=True)
         search = _Search(original, whole, code)
         if not search.takes(whole):
@@ -123,7 +123,7 @@ def shrink_run(
         rounds=best.end,
         events=best.kept_events,
         early=[(round, island.nodes[place]) for round, place in early if round < best.end],
-        has_code=bool(replaying.names_of_code(code.scenario)),
+        has_code=bool(trust.names_of_code(code.scenario)),
     )
 
 

@@ -8,8 +8,9 @@ import msgspec
 
 from gridsieve.errors import InputError
 from gridsieve.plugins import Copy, archive, named
-from gridsieve.plugins.copy import MISSING, OUTPUT, digest_of
+from gridsieve.plugins.copy import OUTPUT
 from gridsieve.plugins.named import Role, Wanted
+from gridsieve.plugins.originals import MISSING, digest_of
 from gridsieve.runfolder.names import CODE
 from gridsieve.scenario import Scenario
 from gridsieve.system import folders

@@ -3,15 +3,15 @@
 import os
 import shlex
 import tempfile
-from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow as pa
 
-from gridsieve import api, plugins
+from gridsieve import api
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import names
 from gridsieve.runfolder.tables import reader
+from gridsieve.runner import trust
 from gridsieve.scenario import Scenario, limits, parquet, settings
 from gridsieve.scenario.place import Place, named_file, read_text, shown
 from gridsieve.system import folders, workers
@@ -52,7 +52,8 @@ def export(
     def remake(number: int) -> None:
         row = rows[number]
         with tempfile.TemporaryDirectory(dir=out) as scratch:
-            scenario = _scenario(row.get("replay"), run_code, Place(str(folder / _TABLE), "replay"))
+            scenario = _scenario(row.get("replay"), Place(str(folder / _TABLE), "replay"))
+            trust.require(folder, scenario, run_code, flag="--trust-code or --run-code")
             run = scratch_run(scenario, scratch)
             figures = RunFigures.of(run.verdict, scenario, measure(run))
             (again,) = pa.table(tables.results([figures])).to_pylist()
@@ -72,8 +73,7 @@ def export(
 
     identity = read_text(folder / IDENTITY)
     drafts = ["tmp*", *(path.name for path in written)]
-    swept = plugins.stored(folder) if run_code else nullcontext()
-    with swept, whole_or_none(out / "source.json", identity, drafts):
+    with trust.stored(folder, run_code), whole_or_none(out / "source.json", identity, drafts):
         for stem in stems:
             stem.mkdir()
         list(workers.each(remake, [at for at, row in enumerate(rows) if not row["error"]]))
@@ -101,7 +101,7 @@ def _runs(folder: Path) -> pa.Table:
     return runs
 
 
-def _scenario(replay: object, run_code: bool, place: Place) -> Scenario:
+def _scenario(replay: object, place: Place) -> Scenario:
     """What a run's `replay` command would run."""
     if replay is None:
         raise InputError("only a sweep of a scenario's file, and of no class, can be exported")
@@ -113,10 +113,4 @@ def _scenario(replay: object, run_code: bool, place: Place) -> Scenario:
         raise place.error(f"no sweep writes a command such as {shown(replay)}") from None
     named_file(Path(), os.path.expanduser(source))
     changes = settings.parse_one("--set", [value for option, value in options if option == "--set"])
-    scenario = api.load(source, overrides=changes | {"seed": seed})
-    code = [*plugins.specs(scenario), *(program.command[0] for program in scenario.programs)]
-    if code and not run_code:
-        raise InputError(
-            f"making its runs again would run {code[0]}; to allow that, give --run-code"
-        )
-    return scenario
+    return api.load(source, overrides=changes | {"seed": seed})

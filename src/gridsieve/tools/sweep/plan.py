@@ -16,8 +16,9 @@ import msgspec
 from gridsieve import api, plugins
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.plugins.copy import OUTPUT, digest_of
+from gridsieve.plugins.copy import OUTPUT
 from gridsieve.plugins.named import Role, words_in
+from gridsieve.plugins.originals import digest_of
 from gridsieve.runner.precheck import precheck
 from gridsieve.scenario import Scenario, classes, limits, settings
 from gridsieve.scenario.files import plain

@@ -1,0 +1,57 @@
+"""A program runs in its real place, so all that it writes lands where it should."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from gridsieve.plugins import mirror, named, originals, view
+from gridsieve.plugins.copy import Copy
+from gridsieve.plugins.named import Role
+from gridsieve.system import kernel
+
+
+@contextmanager
+def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
+    """The command to run. When the block ends, the process that it has added to `pids` is ready."""
+    if view.current is None:
+        yield words
+        return
+    copy, command = view.current.copy, _command(view.current.copy, words)
+    in_place = [entry for entry in map(copy.entry, named.paths_in(command)) if entry]
+    for entry in filter(None, map(copy.entry, named.paths_in(words))):
+        copy.note_served(entry)
+    with writing(words):
+        yield command
+        for path in (path for pid in pids for path in kernel.files_being_written(pid)):
+            copy.note_output(path)
+    for entry in in_place:
+        is_code, is_gone = entry.role is Role.CODE, not os.path.exists(entry.path)
+        if (is_code or is_gone or originals.may_have_been_read(entry.path)) and copy.differs(entry):
+            copy.fail(entry.path, "a program may have read it")
+
+
+@contextmanager
+def writing(words: list[str]) -> Iterator[None]:
+    """Programs start or exit in this block. An argument or module that changes in it is output."""
+    paths, entries = named.paths_in(words), view.current.copy.entries() if view.current else []
+    own = (e for e in entries if (e.role is Role.NAMED if e.path in paths else e.is_of_a_program))
+    stamps = {entry.path: originals.stamp(entry.path) for entry in own}
+    yield
+    for path, stamp in stamps.items():
+        if view.current and originals.stamp(path) != stamp:
+            view.current.copy.note_output(path)
+
+
+def _command(copy: Copy, words: list[str]) -> list[str]:
+    """With copies in place of what has been edited. An unlisted argument may be the program's."""
+    is_edited = any(one.is_of_a_program and copy.differs(one) for one in copy.entries())
+    may_run = not os.statvfs(copy.root).f_flag & os.ST_NOEXEC
+    command = list(words)
+    for at, entry in ((at, one) for at, one in enumerate(map(copy.entry, words)) if one):
+        is_input = entry.role is not Role.NAMED or not entry.stamp
+        needs_copy = (is_input and copy.differs(entry)) or (entry.role is Role.CODE and is_edited)
+        if needs_copy and entry.is_copied and (at or may_run):
+            command[at] = mirror.inside(copy.mirror, entry.path)
+    if command != words:
+        copy.fill_mirror()
+    return command
