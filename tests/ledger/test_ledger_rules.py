@@ -234,11 +234,13 @@ def test_a_spread_island_stays_in_one_group_and_outlasts_its_helpers():
         ("ss-", True), ("sr-", False), ("sn-", False), ("rrr", True), ("rrn", True), ("snn", False),
         ("ss--", False), ("sss--", True), ("ssrr-", False), ("rrrnn", True),
         ("css", True), ("crr", True), ("cns", False), ("ccr", False), ("ccc", True), ("ccn", True),
-        ("rr-", False), ("rr!", True), ("sr!", False), ("cr!", False), ("rn!", False),
+        ("rr-", False), ("rr-!", True), ("sr-!", False), ("cr-!", False), ("rn-!", False),
+        ("ccr!", True), ("snn!", False),
     ],
 )  # fmt: skip
 def test_a_quorum(answers, expected):
-    """Each voter is the same, restarted, on a new disk or a copy, silent, or written off."""
+    """Each voter is the same, restarted, on a new disk or a copy, or silent. ! is a last resort."""
+    is_last_resort, answers = answers.endswith("!"), answers.rstrip("!")
     voters = [Voter(str(at), "disk", "start", copy="first") for at in range(len(answers))]
     kinds = {
         "s": {},
@@ -251,7 +253,7 @@ def test_a_quorum(answers, expected):
         for voter, one in zip(voters, answers, strict=True)
         if one in kinds
     }
-    assert is_quorum(voters, answering, silent_are_lost="!" in answers) == expected
+    assert is_quorum(voters, answering, is_last_resort=is_last_resort) == expected
 
 
 def test_a_third_of_a_fleet_that_dies_side_by_side_is_taken_over_after_one_wait():
@@ -331,6 +333,20 @@ def test_every_host_can_be_replaced_in_turn_and_each_segment_can_still_be_read(c
             }
 
     virtual_time.run(replace_all())
+
+
+def test_two_neighbors_of_five_may_come_back_on_copies_of_their_disks():
+    async def move():
+        async with fleets.fleet("one", 5) as world:
+            await asyncio.sleep(2.0)
+            for host, process in list(world.processes.items()):
+                if host in world.hosts[1:3]:
+                    world.disks[host].copy, world.disks[host].line = "another", ""
+                world.kill(process, 0.0)
+            await fleets.all_run(world)
+            return (await world.audit.at_the_end()).entries
+
+    assert not any(isinstance(entry, Strand) for entry in virtual_time.run(move()))
 
 
 def test_a_replacement_copies_a_long_log_with_few_requests():

@@ -156,7 +156,7 @@ BUGS = {
         "self._written_off.add(log)", "is_new = False",
     ),
     "a backup counts as the disk itself": (
-        "one value", "backup", hosts, "is_quorum", "(originals or len(disks))", "len(disks)",
+        "one value", "backup", hosts, "is_quorum", "2 * remaining", "2 * len(disks)",
     ),
     "a host may go before its heirs have their copies": (
         "all is saved", "rolling", Repair, "_repair", "while own.length < end:",

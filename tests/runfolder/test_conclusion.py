@@ -40,6 +40,7 @@ from gridsieve.records.segment import Segment, SegmentKey
 from gridsieve.runfolder import manifest, sizes
 
 ISLANDS = ["isle", "reef"]
+HARMLESS = '[[fault]]\ndo = "disk"\nnodes = ["isle/a"]\nat = 550\nuntil = 555\ndelay_ms = 10\n'
 
 
 def own_island(plan, number, rounds, end="finished", host=None, started_unix=1000.0):
@@ -321,4 +322,6 @@ def test_only_whole_rows_of_one_epoch_overrule_a_break_in_the_ledger(tmp_path, r
     fleet.assert_as_gathered(fleet.conclude([fleet.first] if rows == "went on elsewhere" else None))
     if rows == "are damaged":
         (fleet.out / "verdicts.parquet").unlink()
-    assert (judge.judge(fleet.out).promises["caught"] == "broken") == (rows != "are whole")
+    (told := tmp_path / "outside.toml").write_text(HARMLESS)
+    for verdict in judge.judge(fleet.out), judge.judge(fleet.out, outside=told):
+        assert (verdict.promises["caught"] == "broken") == (rows != "are whole")

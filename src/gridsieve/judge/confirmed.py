@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from gridsieve.judge.island import IslandOutcome
 from gridsieve.judge.verdict import PROMISES, PromiseFinding, Violation
 from gridsieve.records.info import RunInfo
+from gridsieve.records.observations import Broken
 
 _CLAUSE = "confirmed as the run went on"
 
@@ -15,7 +16,7 @@ def uphold(
     """Each such promise that its island's outcome does not show as broken, with its finding.
 
     Only a judge that has every row can find otherwise. After a restart of the island, it also
-    needs to have been told of a fault from outside. A replay's rows are its own.
+    needs an excuse for that break, and a fault from outside. A replay's rows are its own.
     """
     is_whole = run.complete and not (is_damaged or run.failures)
     for seen in run.breaks if run.replay is None or run.replay.identical else ():
@@ -23,7 +24,8 @@ def uphold(
         if seen.promise not in PROMISES or (outcome is None and run.replay):
             continue
         if outcome is not None:
-            is_judged = is_whole and (has_outside or len(run.cell_of(seen.island).epochs) == 1)
+            ran_once = len(run.cell_of(seen.island).epochs) == 1 and seen.round < outcome.rounds
+            is_judged = is_whole and (ran_once or (has_outside and _excuses(outcome, seen)))
             if is_judged or outcome.verdict.promises[seen.promise] == "broken":
                 continue
             outcome.verdict.promises[seen.promise] = outcome.verdict.status = "broken"
@@ -34,3 +36,9 @@ def uphold(
             seen.promise,
             PromiseFinding(status="broken", violations=[violation], violation_count=1),
         )
+
+
+def _excuses(outcome: IslandOutcome, seen: Broken) -> bool:
+    left = (one for one in outcome.verdict.assumptions_left if seen.promise in one.promises)
+    is_unjudged = any(one.start <= seen.round < one.until for one in left)
+    return is_unjudged or bool(outcome.findings[seen.promise].excused_count)

@@ -83,7 +83,7 @@ class HostsStore(Store):
         self._newest: dict[str, tuple[int, list[Voter]]] = {}  # by log: a number, and its voters
         self._unfinished: dict[Name, Ballot] = {}  # the last such vote seen
         self._exist: dict[str, int] = {}  # by log: so many segments are known to be chosen
-        self._written_off: set[str] = set()  # the logs whose silent keepers are taken for lost
+        self._written_off: set[str] = set()  # the logs that are decided by the last resort
         self._current_at = -math.inf  # when the voters last had no entry that this disk lacks
         self._parent: tuple[int, str | None] = 0, None  # as of so many entries
         self._failure: OSError | None = None  # of this host's disk
@@ -425,9 +425,9 @@ def run_of(name: Name, run: str) -> str:
     return "" if name == _FIRST else run
 
 
-def _is_quorum(voters: list[Voter], replies: Replies, silent_are_lost: bool = False) -> bool:
+def _is_quorum(voters: list[Voter], replies: Replies, is_last_resort: bool = False) -> bool:
     answering = {host: reply.voter for host, reply in replies.items()}
-    return is_quorum(voters, answering, silent_are_lost=silent_are_lost)
+    return is_quorum(voters, answering, is_last_resort=is_last_resort)
 
 
 def _granting(replies: Replies, ballot: Ballot) -> Replies:

@@ -37,7 +37,8 @@ async def require_whole(store: Store, ledger: Ledger) -> None:
 
 async def log_length(store: Store, writer: Writer, known: int = 0) -> int:
     """With all that lies beyond a hole, and all that the ledger names."""
-    length = await store.length(writer.id, max(known, writer.named))
+    known = max(known, writer.named)
+    length = max(known, await store.length(writer.id, known))
     return max(length, await store.listed(writer.id, length))
 
 

@@ -91,7 +91,7 @@ def vote(register: Register, request: Request) -> Register:
 
 
 def is_quorum(
-    voters: list[Voter], answering: Mapping[str, Voter], *, silent_are_lost: bool = False
+    voters: list[Voter], answering: Mapping[str, Voter], *, is_last_resort: bool = False
 ) -> bool:
     """``answering`` has, by host, who has agreed there.
 
@@ -100,7 +100,8 @@ def is_quorum(
     operator's word that its old one is gone, and half of the disks must remain. A backup does not
     count among those, unless the whole run is put back from backups.
 
-    If all that answer have rebooted, as after a power loss, the silent may be taken for lost.
+    The last resort is for a log that would else be lost whole. Backups then count. And if all
+    that answer have rebooted, as after a power loss, the silent are taken for lost.
     """
     present = [(voter, answering[voter.host]) for voter in voters if voter.host in answering]
     unbroken = sum(now.remembers(then) for then, now in present)
@@ -109,5 +110,6 @@ def is_quorum(
     disks = [(then, now) for then, now in present if then.disk in ("", now.disk)]
     originals = sum(then.copy in ("", now.copy) for then, now in disks)
     if len(present) < len(voters):
-        return silent_are_lost and not unbroken and 2 * originals > len(voters)
-    return 2 * (originals or len(disks)) >= len(voters)
+        return is_last_resort and not unbroken and 2 * originals > len(voters)
+    remaining = len(disks) if is_last_resort or not originals else originals
+    return 2 * remaining >= len(voters)

@@ -146,7 +146,7 @@ class Store(ABC):
         return
 
     def write_off_keepers(self, log: str) -> bool:
-        """Take those that stay silent for lost. False if that changes nothing."""
+        """Stop waiting for the disks that it had. False if that changes nothing."""
         return False
 
     async def first_voters(self) -> list[Voter]:

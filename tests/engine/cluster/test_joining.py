@@ -23,7 +23,7 @@ from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.ledger.entries import encode
 from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.hosts import HostsStore
-from gridsieve.ledger.log import Report, read_segment
+from gridsieve.ledger.log import Breach, Report, read_segment
 from gridsieve.ledger.store import Damaged, Name
 from gridsieve.records.mirror import read_ledger
 from gridsieve.runfolder.names import READ
@@ -366,6 +366,18 @@ def test_gather_does_not_take_a_lost_entry_for_the_end_of_the_run(shared, tmp_pa
         found.copy_to(tmp_path / "new", None, [], notes.append)
     assert notes == ([] if lost is None else [f"not all logs could be fetched: {path} is missing"])
     assert (tmp_path / "new/records" / READ).exists() == (lost is None)
+
+
+def test_a_folder_that_has_lost_the_log_of_a_break_is_refused(disks):
+    (first,) = disks.begin(1)
+    wait_for(first.duties)
+    first.cut(b"", [Report(0, 0, 7, 0, True, breaches=[Breach("safe", 5)])])
+    wait_for(lambda: first.ledger.islands[0].breaks)
+    disks.close(first)
+    for path in first.folder.glob("records/*.log"):
+        path.unlink()
+    with pytest.raises(Damaged, match=r"\*\.log is missing"):
+        disks.seat(0, 1, resumes=True, folder=first.folder).join()
 
 
 def test_a_folder_whose_ledger_is_older_than_its_log_is_refused(disks):
