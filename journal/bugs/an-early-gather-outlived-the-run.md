@@ -8,4 +8,4 @@ Models that tested backups found three cases of a folder that was gathered while
 
 **Open.** Copies of a running run's folders cannot show that it went on. Their unconfirmed rounds are judged as they ran.
 
-**Tests.** `test_an_early_look_does_not_hide_the_verdict` and `test_gather_beside_running_hosts_is_not_their_verdict`.
+**Tests.** `test_an_early_look_does_not_hide_the_verdict`, the one after it, and `test_gather_beside_running_hosts_is_not_their_verdict`.

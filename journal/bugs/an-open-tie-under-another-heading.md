@@ -6,6 +6,8 @@ A model that tested users' tables found it. Under `Switch status`, `is_open`, `N
 
 **Fix.** The headings with one meaning are read. Any other column is refused if a cell says `open` or `out of service`, or if its heading names a state and a flag in it would open something. `Normal` and `Position` are refused and not read, as a table may have several such columns.
 
+A second model then got `Switch` with `on` and `off`, `Breaker` with `NC` and `NO`, and `tripped` past my first list, and had `Reactive power (kvar)` refused for its "active". One unknown word no longer clears a column, and one with a unit is no state.
+
 **Open.** An edge of a GraphML file whose state has an unknown name is still kept.
 
 **Tests.** `tests/scenario/test_nothing_dropped.py`.

@@ -31,6 +31,8 @@ def test_a_batterys_size_is_read_under_its_usual_headings(site, heading, cell):
     [
         *((one, "capacity_kwh") for one in ("Size (kWh)", "E [MWh]", "Bank (Ah)", "max_hours")),
         *((one, "initial_soc") for one in ("SoC (%)", "state_of_charge_initial")),
+        *((one, "capacity_kwh") for one in ("Battery capacity", "kWhrated", "Duration (h)")),
+        *((one, "initial_soc") for one in ("Battery SoC (%)", "soc_init", "Initial charge (%)")),
     ],
 )
 def test_any_other_energy_is_refused_until_it_is_ignored(site, heading, key):
@@ -104,6 +106,11 @@ def test_an_open_tie_is_read_under_its_usual_headings(site, headings, closed, ce
         ("Position", "", "Open", "switch_status"),
         ("connected", "1", "0", "in_service"),
         ("Tie is open?", "no", "yes", "out_of_service"),
+        ("Switch", "on", "off", "in_service"),
+        ("Breaker", "NC", "NO", "in_service"),
+        ("CB status", "closed", "tripped", "in_service"),
+        ("Switch type", "Normally closed", "Normally open", "in_service"),
+        ("online", "1", "0", "in_service"),
         ("Remark", "new", "out of service", "in_service"),
     ],
 )
@@ -113,8 +120,22 @@ def test_any_other_state_is_refused_if_it_would_open_a_line(site, heading, close
     assert len(with_a_tie(site, heading, closed, closed).islands[0].lines) == 3
 
 
-def test_other_flags_stay_ignored(site):
-    assert len(with_a_tie(site, "buried,Estate", "1,north", "0,south").islands[0].lines) == 3
+@pytest.mark.parametrize(
+    "heading, one, other",
+    [
+        ("buried", "1", "0"),
+        ("Estate", "north", "south"),
+        ("Breaker size", "63", "0"),
+        ("Reactive power (kvar)", "0", "0"),
+    ],
+)
+def test_other_columns_stay_ignored(site, heading, one, other):
+    assert len(with_a_tie(site, heading, one, other).islands[0].lines) == 3
+
+
+@pytest.mark.parametrize("heading", ["Ramp rate (kW/min)", "ramp_kw_per_min"])
+def test_a_ramp_is_found_under_its_usual_headings(site, heading):
+    assert battery(site, heading, 60).ramp_kw_per_s == pytest.approx(1)
 
 
 @pytest.mark.parametrize("there, back", [("50,20", ","), (",", "50,20"), ("50,20", "50,")])
@@ -134,6 +155,8 @@ def test_a_line_in_both_directions_has_the_relay_of_either_end(site, there, back
     [
         ("Ramp (kW/10min)", 600),
         ("Ramp (MW / 10 min)", 0.6),
+        ("Ramp (kW per 10 minutes)", 600),
+        ("Ramp (kW/100 ms)", 0.1),
         ("Ramp (kW min-1)", 60),
         ("Ramp (kW·min⁻¹)", 60),
     ],
@@ -142,7 +165,9 @@ def test_a_ramp_is_read_with_its_time(site, heading, cell):
     assert battery(site, heading, cell, ramp_kw_per_s=heading).ramp_kw_per_s == pytest.approx(1)
 
 
-@pytest.mark.parametrize("heading", ["Ramp (kW per quarter)", "Ramp (kW/step)"])
+@pytest.mark.parametrize(
+    "heading", ["Ramp (kW per quarter)", "Ramp (kW/step)", "ramp_kw_10min", "Ramp kW over 10 min"]
+)
 def test_a_ramp_whose_time_is_unknown_is_refused(site, heading):
     with pytest.raises(InputError, match="and ramp_kw_per_s is not"):
         battery(site, heading, 60, ramp_kw_per_s=heading)

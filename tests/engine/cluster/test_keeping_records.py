@@ -5,6 +5,7 @@ import errno
 import json
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from live_rigs import ENDLESS, NAMES, hijack, scenario
@@ -14,11 +15,12 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster.patient import PatientStore
 from gridsieve.engine.live import operator
 from gridsieve.errors import SimulatorError
+from gridsieve.gathering import draft
 from gridsieve.ledger.disk import SqliteDisk
 from gridsieve.ledger.folder import FolderStore
 from gridsieve.ledger.store import LEDGER, Name
 from gridsieve.records import log
-from gridsieve.runfolder import removal
+from gridsieve.runfolder import manifest, removal
 from gridsieve.runner import live, recording
 from gridsieve.system import folders
 
@@ -125,20 +127,26 @@ def test_a_run_goes_on_after_a_refused_gather_and_a_move(start, write, tmp_path)
 
 
 @serial
-@pytest.mark.parametrize("early", [["--no-tables"], ["--island", "isle-0"]], ids=lambda w: w[0])
-def test_an_early_look_does_not_hide_the_verdict(start, write, early):
+def test_an_early_look_does_not_hide_the_verdict(start, write):
     write(scenario(100, islands=2))
     options = "--store", "store", "--resume"
     (run := start("out", *options)).logs(10)
     run.signal_all(signal.SIGTERM)
     run.ends(3)
-    if "--no-tables" in early:
-        shutil.copytree(run.out, run.out.with_name("look"))
-    start("look", "--store", "store", *early, verb=["gather"]).ends(3)
+    shutil.copytree(run.out, run.out.with_name("look"))
+    start("look", "--store", "store", "--no-tables", verb=["gather"]).ends(3)
     start("out", *options).ends(0)
-    for words in early, ["--island", "isle-1"]:
+    for words in ["--no-tables"], ["--island", "isle-1"]:
         (look := start("look", "--store", "store", *words, verb=["gather"])).ends(0)
-        assert look.summary == run.summary
+        assert look.summary == run.summary and not manifest.problems(look.out)
+
+
+def test_a_folder_that_is_sealed_anew_keeps_no_tape_of_before(tmp_path):
+    sample = Path(__file__).parents[2] / "formats/run-5"
+    folder = shutil.copytree(sample, tmp_path / "run")
+    manifest.write(shutil.copytree(sample, folder / ".gathering", ignore=lambda *_: ["tape"]))
+    draft.move_in(folder / ".gathering", sync=False)
+    assert not manifest.problems(folder)
 
 
 DIES = """
@@ -169,13 +177,13 @@ def test_a_resumable_run_starts_in_what_its_first_moments_have_left(
     tmp_path, monkeypatch, failing, is_killed
 ):
     model, out, copy = scenarios.loads(scenario(10)), tmp_path / "out", tmp_path / "copy"
-    draft = folders._draft
+    write = folders._draft
 
     def fails(path, *more):
         if path.name == failing:
             shutil.copytree(out, copy)
             raise OSError(errno.ENOSPC, "No space left on device")
-        return draft(path, *more)
+        return write(path, *more)
 
     with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
         patch.setattr(folders, "_draft", fails)

@@ -5,6 +5,7 @@ A column that states another unit of the same quantity is converted.
 
 import re
 
+from gridsieve.scenario.tables.cells import plain
 from gridsieve.scenario.tables.units import Unit
 
 _FRACTION = Unit("%", "fraction"), ("pu", "percent", "pct")
@@ -25,7 +26,15 @@ OF_BUSES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     "resolution_v": (Unit("v", "voltage"), ("mv",)),
     "resolution_a": (Unit("a", "current"), ("ma",)),
     "capacity_kwh": (Unit("kwh", "energy"), ("wh", "mwh")),
-    "ramp_kw_per_s": (Unit("kw/s", "power/time"), ("kw/s", "kw/min", "mw/s", "mw/min")),
+    "ramp_kw_per_s": (
+        Unit("kw/s", "power/time"),
+        tuple(
+            f"{w}{per}{time}"
+            for w in ("kw", "mw")
+            for per in ("/", " per ")
+            for time in ("s", "min")
+        ),
+    ),
     "capacitance_mf": (Unit("mf", "capacitance", 1e-3), ("f", "uf", "μf")),
 }
 OF_LINES: dict[str, tuple[Unit, tuple[str, ...]]] = {
@@ -39,8 +48,11 @@ _NAMES = {
     "capacity_kwh": (
         *("battery", "storage"),
         *(f"{word} capacity" for word in ("battery", "storage", "energy", "usable")),
-    )
+    ),
+    "ramp_kw_per_s": ("ramp rate",),
 }
+_CHARGE = re.compile(r"(?i)(?<![a-z])(soc|charge)(?![a-z])(?!.*eff)|stateofcharge|(?-i:So?C$|SOC)")
+_SIZE = re.compile("[km]wh|(battery|storage|energy)(capacity|size)|^(maxhours|enom|durationh)")
 UNITS = {key: unit for key, (unit, _) in (OF_BUSES | OF_LINES).items()}
 SIZES = (
     "capacity_kwh",
@@ -60,9 +72,12 @@ def headings(keys: dict[str, tuple[Unit, tuple[str, ...]]]) -> dict[str, tuple[s
     }
 
 
-def stored_energy(heading: str) -> str | None:
-    """The key that a plain heading without a unit of energy may stand for."""
-    if heading in ("maxhours", "enom"):  # PyPSA's
+def stored_energy(heading: str, unit: Unit | None) -> str | None:
+    """The key that a column may stand for, if it seems to say what a battery holds."""
+    if unit and (unit.quantity == "energy" or unit.name.endswith("ah")):
         return "capacity_kwh"
-    is_charge = re.fullmatch(r"(initial|start(ing)?)?(soc|stateofcharge)(initial|pu|pct)?", heading)
-    return "initial_soc" if is_charge else None
+    if unit and unit.quantity not in ("fraction", "time", "unknown"):
+        return None
+    if _CHARGE.search(heading):
+        return "initial_soc"
+    return "capacity_kwh" if _SIZE.search(plain(heading)) else None

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from gridsieve.scenario.tables.cells import plain, tidy
+from gridsieve.scenario.tables.cells import is_number, plain, tidy
 
 KEYS = {  # with the other headings that they go by
     "in_service": ("status", "state", "active", "closed", "is_closed", "enabled", "br_status"),
@@ -22,8 +22,12 @@ _IN_SERVICE = ("closed", "on", "in", "in service", "active", "up")
 _OUT_OF_SERVICE = ("open", "off", "out", "out of service", "inactive", "down")
 _POSITIONS = ("closed", "open")
 _NORMS = ("normally_open", "normally_closed")
-_OF_A_STATE = re.compile("status|state(?!of)|closed|connected|service|active|enabled|energi[sz]ed")
+_OF_A_STATE = re.compile(
+    "status|state(?!of)|closed|connected|service|active|enabled|energi[sz]ed|online"
+    "|switch|breaker|^cb|position"
+)
 _OF_ITS_OPPOSITE = re.compile("open|disconnected|outofservice|inactive|disabled|offline|tripped")
+_OPENS = re.compile(r"(normally)?open(ed)?|tripped|disconnected|outofservice|deenergi[sz]ed")
 _VAGUE = ("status", "state", "brstatus")  # a 1 may mean "closed", or only "in service"
 
 Standing = Literal["closed", "open", "out of service"]
@@ -60,11 +64,12 @@ def unread_key(heading: str, cells: Iterable[str]) -> str | None:
     """The key under which a column would open something, if it looks like one of states."""
     words, name = {tidy(cell) for cell in cells} - {""}, plain(heading)
     key = "out_of_service" if _OF_ITS_OPPOSITE.search(name) else "in_service"
-    is_named = key == "out_of_service" or _OF_A_STATE.search(name)
-    if not words.isdisjoint(("open", "out of service")):
+    if any(_OPENS.fullmatch(plain(word)) for word in words):
         return "switch_status" if words <= {*_POSITIONS} else "in_service"
-    said = {is_on(key, word) for word in words}
-    return key if is_named and False in said and None not in said else None
+    is_named = key == "out_of_service" or _OF_A_STATE.search(name)
+    flags = {word: is_on(key, word) for word in words}
+    is_count = any(is_number(word) and flag is None for word, flag in flags.items())
+    return key if is_named and False in flags.values() and not is_count else None
 
 
 def standing(cells: Iterable[State]) -> Standing | None:

@@ -301,8 +301,7 @@ class Sheet:
         for at in columns:
             heading = table.headings[at]
             unit = table.unit(at, "energy", heading)
-            is_size = bool(unit and (unit.quantity == "energy" or unit.name.endswith("ah")))
-            key = "capacity_kwh" if is_size else data_sheets.stored_energy(plain(heading))
+            key = data_sheets.stored_energy(heading, unit)
             if key and key not in self._named and re.search("[1-9]", "".join(table.texts(at))):
                 raise table.place.error(
                     f"the column {shown(heading)} may say what a battery holds, and is not read; "
@@ -313,7 +312,8 @@ class Sheet:
     def _refuse_states(self, columns: list[int]) -> None:
         for at in columns:
             heading = self.table.headings[at]
-            if key := service.unread_key(heading, self.table.texts(at)):
+            key = service.unread_key(heading, self.table.texts(at))
+            if key and not self.table.unit(at, "power", heading):
                 raise self.table.place.error(
                     f"the column {shown(heading)} may say what is open or out of service, and is "
                     f"not read; beside the file's name, give {key} = {shown(heading)}, or list it "

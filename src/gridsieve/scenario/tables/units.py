@@ -141,7 +141,7 @@ _NO_COUNT = r"(?<![\W\d]\d)(?<!^\d)"  # before a sign, as in the rating 12x0.5 k
 _SCALED = re.compile(  # as a register's "0.1 kW" or "kW x100"
     rf"(?i)([(\[]|\bin )({_STEP}) ?[kmg]?w"
     rf"|((?<![a-z\d])x|{_NO_COUNT}\u00d7|\u00f7|wh? ?[x*/]|[)\]] ?\*) ?(10+|{_STEP})\b"
-    r"(?! ?(s|sec|min|h)\b)"
+    r"(?! ?(m?s|sec\w*|min\w*|h|hrs?|hours?)\b)"
     rf"|{_NO_COUNT}(?<!\d )((?<![a-z])x|[\u00d7*]) ?0[.,]\d"
     rf"|((?<!\d)['\u2019]|[(\[]|\bin |\b[kmg]?wh?[)\],]? |, (?=000 ?[kmg]?w))000\b|\b000s\b"
     rf"|\b({_MULTIPLES}|(hundred|thousand|million) ([kmg]?wh?|\w*watt\w*))\b"
@@ -209,7 +209,8 @@ def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None
         ):
             found.append((2, unit))
         elif unit.quantity not in likely:
-            is_part = meant == "power/time" and opens  # as in (kW per quarter)
+            # A rate without its time, as in (kW per quarter):
+            is_part = meant == "power/time" and (opens or unit.quantity == "power")
             if is_part or (opens and closes and not timed and not (letter and meant == "power")):
                 found.append((1, unit))
         elif amount := _AMOUNT.search(before):
