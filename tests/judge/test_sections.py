@@ -8,6 +8,8 @@ from judge_spoiling import fails, holds, rows
 from judge_streaming import streamed
 
 from examples.batteries import Batteries
+from gridsieve.attacks.breaker import BreakerLie
+from gridsieve.attacks.readings import Signer
 from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
 from gridsieve.tools import fuzz, summary
@@ -196,6 +198,50 @@ def test_a_byzantine_that_signs_false_contacts_is_a_false_watcher(tmp_path):
     isle["lines"][6]["watchers"] = ["d", "e"]
     liar = event(100, "hijack", "i/d", attack="byzantine", options={"first": {"contacts": "hide"}})
     assert "watchers" in left(sail(tmp_path, TIE, liar, isle=isle).judge())
+
+
+class Hiding(BreakerLie):
+    def start(self):
+        self.claim, self.signer = "hide", Signer(self)
+
+
+class Truthful(BreakerLie):
+    def start(self):
+        self.claim, self.signer = "true", Signer(self)
+
+
+@pytest.mark.parametrize(
+    ("attack", "is_false"),
+    [
+        ({"attack": f"{__file__}:Hiding"}, True),
+        ({"attack": f"{__file__}:Truthful"}, False),
+        ({"attack": "breaker", "options": {"claim": "feign"}}, False),
+    ],
+    ids=["a plug-in hides it", "a plug-in tells the truth", "feign happens to be true"],
+)
+def test_a_watcher_is_false_by_what_it_signs(tmp_path, attack, is_false):
+    isle = ship()
+    for line in isle["lines"]:
+        line["watchers"] = ["a", "b", "c"]
+    isle["lines"][6]["watchers"] = ["d", "e"]
+    run = calm(tmp_path / "run", TIE | {"at": 0}, event(100, "hijack", "i/d", **attack), isle=isle)
+    assert left(run.judge()) == ({"watchers"} if is_false else set())
+    (case,) = Archive(run.path).cases([])
+    assert streamed(case, 3) == judge_island(case)
+    if "options" in attack:  # as in a folder of 0.5.0
+        run.write("claims", run.read("claims").drop(columns="contacts"))
+        assert not left(run.judge())
+
+
+def test_false_watchers_whom_the_true_ones_outnumber_mislead_nobody(tmp_path):
+    isle = ship()
+    for line in isle["lines"]:
+        line["watchers"] = list("abcdef")
+    run = calm(tmp_path / "run", lies("feign", "i/d", "i/e"), isle=isle, network={"loss": 0.05})
+    run.set("rounds", rows("i/f", 299), status="sensor_fault")
+    run.mark(300, "i/a", "i/f", "faulty")
+    verdict = run.judge()
+    assert verdict.promises["stale"] == "broken" and not verdict.findings["stale"].excused
 
 
 @pytest.mark.parametrize("reinstated", [False, True])

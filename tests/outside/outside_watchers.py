@@ -1,6 +1,7 @@
 """The assumption `watchers`, by docs/sections.md and docs/promises.md."""
 
 import numpy as np
+from outside_grid import window
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 
@@ -22,26 +23,40 @@ def watchers(isle) -> np.ndarray:
     return found
 
 
+def false_words(isle, watches: np.ndarray) -> np.ndarray:
+    """By round, line and node. A liar here signs all of its contacts alike, or all truly."""
+    closed, false = isle.grid.closed, np.zeros((isle.rounds, *watches.shape), bool)
+    for event in isle.of("sensor"):
+        when = slice(event["round"], event["until"])
+        if event["spec"]["sensor"] == "contact":
+            false[when, :, event["i"]] |= closed[when] | (event["kind"] == "stuck")
+    for event in isle.of("hijack"):
+        rounds, bits = (isle.claims(event)[name].to_numpy() for name in ("round", "contacts"))
+        said_open = np.bitwise_count(np.nan_to_num(bits).astype(np.int64))
+        truly_open = (~closed @ watches[:, event["i"]])[rounds]
+        hides, feigns = rounds[bits == 0], rounds[said_open > truly_open]
+        false[hides, :, event["i"]] |= ~closed[hides]
+        false[feigns, :, event["i"]] |= closed[feigns]
+    steady = window(closed, 50).min().to_numpy() == window(closed, 50).max().to_numpy()
+    false &= steady[:, :, None] & (watches > 0)
+    return window(false.reshape(isle.rounds, -1)).max().to_numpy(bool).reshape(false.shape)
+
+
 def unwatched(isle) -> np.ndarray:
     """By round and node: whether lines in doubt for its piece could change its section."""
-    false, found = np.zeros((2, *isle.ran.shape), bool)
-    for event in isle.of("hijack", "sensor"):
-        tactics = [event["spec"].get("options", {}).get(key, {}) for key in ("first", "second")]
-        signs = any(tactic.get("contacts", "true") != "true" for tactic in tactics)
-        if signs or event["kind"] == "breaker" or event["spec"].get("sensor") == "contact":
-            false[event["round"] : event["until"], event["i"]] = True
-    false &= isle.running
+    found = np.zeros(isle.ran.shape, bool)
     closed = isle.grid.closed
     opened = np.logical_or.accumulate(~closed)
     if not opened.any():
         return found
     watches = watchers(isle).astype(int)
-    states = np.c_[closed, opened, false, isle.piece, isle.group]
+    false = false_words(isle, watches) & isle.running[:, None]
+    states = np.c_[closed, opened, false.reshape(isle.rounds, -1), isle.piece, isle.group]
     _, firsts, which = np.unique(states, axis=0, return_index=True, return_inverse=True)
     for state, r in enumerate(firsts):
         for node in np.flatnonzero(isle.size[r] > 1):
             right = watches @ (isle.piece[r] == isle.piece[r, node])
-            wrong = watches @ (false[r] & (isle.group[r] == isle.group[r, node]))
+            wrong = (false[r] & (isle.group[r] == isle.group[r, node])).sum(axis=1)
             doubtful = (right <= wrong) & opened[r]
             least, most = closed[r] & ~doubtful, closed[r] | doubtful
             differ = mates(isle, node, least) != mates(isle, node, most)

@@ -143,9 +143,9 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
     ]
     assert rows(tmp_path, "left_out") == [(24, *NODES, True)]
     assert rows(tmp_path, "claims") == [
-        (6, "isle/b", "isle/a", 0, *[None] * 7),
-        (7, "isle/b", "isle/a", 0, *[0.0] * 6, None),
-        (8, "isle/b", "isle/a", 0, *[0.0] * 4, None, None, None),
+        (6, "isle/b", "isle/a", 0, *[None] * 8),
+        (7, "isle/b", "isle/a", 0, *[0.0] * 6, None, None),
+        (8, "isle/b", "isle/a", 0, *[0.0] * 4, *[None] * 4),
     ]
     assert rows(tmp_path, "lies") == [(0, "isle/b", "isle/a", 6, 22)]
     assert rows(tmp_path, "scores") == [

@@ -55,7 +55,10 @@ def _wanted(setting: Setting) -> dict[str, _Columns]:
         "equipment": (EQUIPMENT_COLUMNS, points),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),
         "left_out": (("left_out",), pairs),
-        "claims": (("event", "honest_voltage", "honest_share"), nodes | {"to": graph.index}),
+        "claims": (
+            ("event", "honest_voltage", "honest_share", "contacts"),
+            nodes | {"to": graph.index},
+        ),
         "arrivals": (("event", "sent"), nodes | {"to": graph.index}),
     }
 

@@ -29,7 +29,6 @@ from gridsieve.legacy.folders import restores_far_cuts
 from gridsieve.records.faults import AFRESH, HAD_ORDER, lost_disk
 from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.scenario.attacks import PLUG_IN
-from gridsieve.scenario.model import Event
 from gridsieve.system.caching import cached_property
 
 _SLOW_DISK_MS = 500.0
@@ -39,13 +38,6 @@ def whole_rounds(delay: Array | float) -> Array:
     """That a delay adds to a message, whatever the error of a float."""
     result: Array = np.ceil(np.minimum(delay, NEVER) - 1e-9).astype(np.int32)
     return result
-
-
-def _misreads_contacts(event: Event) -> bool:
-    if event.attack == "byzantine":
-        tactics = (event.options.get(name, {}) for name in ("first", "second"))
-        return any(tactic.get("contacts", "true") != "true" for tactic in tactics)
-    return event.attack == "breaker" or event.sensor == "contact"
 
 
 class Effect(NamedTuple):
@@ -75,7 +67,6 @@ class Faults:
       unconfined                  hijacked by a plug-in, which may use other liars' keys
       driven                      an attack moves its converter, or feeds it false readings
       misreads                    its word on a voltage may be false, or lately was
-      miscounts                   its word on a breaker may be false
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
       parting                     the last round before a resume: it ran, and counts as away
@@ -176,8 +167,6 @@ class Faults:
 
     def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
-        if _misreads_contacts(event):
-            self._add("miscounts", start, until, node)
         if event.traits.misreads or event.sensor in ("voltage", "line"):
             self._add("misreads", start, until + LINGERING, node)
         match event.do:

@@ -2,7 +2,9 @@
 
 import numpy as np
 
+from gridsieve.judge.false_words import FalseWords
 from gridsieve.judge.grid import StatedGrid
+from gridsieve.judge.recorded import Recorded
 from gridsieve.judge.sections import Sections
 from gridsieve.judge.terms import Array
 from gridsieve.judge.timeline import Timeline
@@ -24,20 +26,22 @@ def outnumbered(sections: Sections, timeline: Timeline, stretch: Array) -> Array
     return sections.of_nodes(left & ~sections.dead & sections.split[:, None])
 
 
-def unwatched(
-    grid: StatedGrid, sections: Sections, timeline: Timeline, stretch: Array, switched: Array
-) -> Array:
+def unwatched(chunk: Recorded, sections: Sections, switched: Array, words: FalseWords) -> Array:
     """Where a healthy node cannot know which nodes are in its section.
 
     ``switched`` says by round and line: 0 if it has never opened, 1 if it has closed again, and
     2 if it is open.
     """
+    grid, timeline, stretch = chunk.setting.grid, chunk.setting.timeline, chunk.stretch
     found = np.zeros((len(stretch), len(grid.is_converter)), bool)
     rows = np.flatnonzero(switched.any(axis=1))
     if not len(rows):
         return found
-    states, which = np.unique(np.c_[stretch[rows], switched[rows]], axis=0, return_inverse=True)
-    unsure = np.array([_unsure(grid, timeline, state[0], state[1:]) for state in states])
+    inputs = np.c_[stretch, switched, words.lately][rows]
+    _, firsts, which = np.unique(inputs, axis=0, return_index=True, return_inverse=True)
+    lies = (words.by_breaker(now, grid.watches.shape) for now in words.lately[rows[firsts]])
+    states = zip(stretch[rows[firsts]], switched[rows[firsts]], lies, strict=True)
+    unsure = np.array([_unsure(grid, timeline, *state) for state in states])
     found[rows] = unsure[which.ravel()] & (timeline.piece_size[stretch[rows]] > 1)  # else it holds
     healthy = timeline.healthy[stretch]
     found &= healthy & ~sections.of_nodes(sections.dead)
@@ -47,7 +51,9 @@ def unwatched(
     return result
 
 
-def _unsure(grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array) -> Array:
+def _unsure(
+    grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array, lies: Array
+) -> Array:
     """By node: whether the breakers that are in doubt for its piece could change its section.
 
     One is in doubt if it has ever opened, unless the piece has more healthy watchers of it than
@@ -56,11 +62,11 @@ def _unsure(grid: StatedGrid, timeline: Timeline, stretch: int, switched: Array)
     running, piece = timeline.running[stretch], timeline.piece[stretch]
     reach, nodes = timeline.paths[1][stretch], np.arange(len(piece))
     sure = (piece[:, None] == piece) & timeline.healthy[stretch] & running
-    false = (reach[:, None] == reach) & timeline.miscounts[stretch] & running
+    heard = (reach[:, None] == reach) & running
     in_doubt = np.zeros((len(piece), len(switched)), bool)  # by node and line
-    for breaker in grid.breakers:
+    for breaker, false in zip(grid.breakers, lies, strict=True):
         lines = list(breaker.lines)
-        right, wrong = (voters[:, breaker.watchers].sum(axis=1) for voters in (sure, false))
+        right, wrong = sure[:, breaker.watchers].sum(axis=1), heard[:, false].sum(axis=1)
         in_doubt[:, lines] = ((right <= wrong) & switched[lines].any())[:, None]
     closed = switched < _OPEN
     least, most = (

@@ -45,7 +45,6 @@ class Timeline(Stretches):
         self.ordered = self._any("ordered", graph.size)
         self.cleaned = self._any("cleaned", graph.size)
         self.misreads = self._any("misreads", graph.size)
-        self.miscounts = self._any("miscounts", graph.size)
         self.slanders = self._any("slanders", graph.size)
         self.driven = self._any("driven", graph.size)
         self.mending = self._any("mending", graph.size)
@@ -53,8 +52,7 @@ class Timeline(Stretches):
         self.stopped = self._any("stopped", graph.size)
         # One that has long been down looks healthy, unless another liar may speak with its key.
         dormant = self._any("dormant", graph.size)
-        self.unconfined = self._any("unconfined", graph.size)
-        borrows = (self.unconfined & ~dormant).any(axis=1, keepdims=True)
+        borrows = (self._any("unconfined", graph.size) & ~dormant).any(axis=1, keepdims=True)
         self.harmless = self.healthy | dormant & (self.honest | ~borrows)
         self.hindered = self._any("away", graph.size)
         self.away = self.hindered | self._any("parting", graph.size)

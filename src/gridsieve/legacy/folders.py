@@ -10,13 +10,14 @@ import msgspec
 from gridsieve.records.mark import Mark
 
 _SEND_WHAT_THEY_REPORT = ("average", "trim", "threshold")
+_SINCE_FORMAT_6 = frozenset({"contacts"})
 
 
 class Unrecorded(NamedTuple):
-    """With its defaults, it describes a folder of today."""
+    """With its defaults, it describes a folder of format 3 or later."""
 
     tables: frozenset[str] = frozenset()
-    columns: frozenset[str] = frozenset()  # they may be absent, and then read as NaN
+    columns: frozenset[str] = _SINCE_FORMAT_6  # they may be absent, and then read as NaN
     claims_after: float = math.inf  # rounds of lying, by event and neighbor
     digests: bool = False  # without them, damage shows only in a file itself
     notes: tuple[str, ...] = ()  # for the verdict
@@ -27,7 +28,7 @@ class Unrecorded(NamedTuple):
 
 _FORMAT_2 = Unrecorded(
     tables=frozenset({"arrivals"}),
-    columns=frozenset({"sent_voltage", "sent_share", "honest_voltage", "honest_share"}),
+    columns=_SINCE_FORMAT_6 | {"sent_voltage", "sent_share", "honest_voltage", "honest_share"},
 )
 _FORMAT_1 = Unrecorded(
     tables=_FORMAT_2.tables | {"buses", "faults", "left_out", "scores"},

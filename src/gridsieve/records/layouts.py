@@ -23,7 +23,7 @@ ROW = np.dtype(
 )
 CLAIM = np.dtype(
     [("round", "<i8"), ("node", "<u2"), ("to", "<u2"), ("event", "<i4"), ("whole", "?")]
-    + [(name, "<f8") for name in (*CLAIMED, *HONEST, "setpoint")]
+    + [(name, "<f8") for name in (*CLAIMED, *HONEST, "setpoint", "contacts")]
 )
 TRACE = np.dtype(
     [("round", "<u4"), ("event", "<i4"), ("checksum", "<u4"), ("node", "<u2"), ("to", "<u2")]

@@ -50,9 +50,9 @@ EQUIPMENT_COLUMNS: Final = ("soc", "min_share", "max_share", "shed")
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
 CLAIM_START: Final = 8
 CLAIM: Final = Struct("16s16s")
-# Round, liar, to, event, whether it has values, those, the honest datagram's two estimates, and
-# the setpoint.
-CLAIM_ROW: Final = Struct("<qHHi?32s16s8s")
+# Round, liar, to, event, whether it has values, those, the honest datagram's two estimates, the
+# setpoint, and the contacts that the liar signed as open.
+CLAIM_ROW: Final = Struct("<qHHi?32s16s8s8s")
 # A datagram on its way: round, the event whose lie it carries, fingerprint, sender and receiver.
 TRACE: Final = Struct("<IiIHH")
 RECEIVED: Final = -1  # in place of an event, in the receiver's trace
@@ -183,7 +183,9 @@ def write_trace(
     write_u16_le(rows, u16(receiver))
 
 
-def _claim(round: i64, liar: i64, to: i64, event: i64, datagram: bytes, honest: bytes) -> bytes:
+def _claim(
+    round: i64, liar: i64, to: i64, event: i64, datagram: bytes, honest: bytes, contacts: float
+) -> bytes:
     """A ``CLAIM_ROW``: the values in a datagram that carries a lie. They need not be numbers."""
     row, whole = BytesWriter(), len(datagram) >= _CLAIM_END
     write_i64_le(row, round)
@@ -195,6 +197,7 @@ def _claim(round: i64, liar: i64, to: i64, event: i64, datagram: bytes, honest: 
     row.write((honest[:_CLAIM_END] + _UNKNOWN)[_ESTIMATES_START:_CLAIM_END])
     has_setpoint = len(datagram) >= _SETPOINT_END
     row.write(datagram[_SETPOINT_START:_SETPOINT_END] if has_setpoint else _UNKNOWN[:8])
+    write_f64_le(row, contacts)
     return row.getvalue()
 
 
@@ -248,9 +251,16 @@ class Notes:
         self._add(round, liar, to, [stage], event)
 
     def claim(
-        self, round: int, liar: int, to: int, event: int, datagram: bytes, honest: bytes = b""
+        self,
+        round: int,
+        liar: int,
+        to: int,
+        event: int,
+        datagram: bytes,
+        honest: bytes = b"",
+        contacts: float = math.nan,
     ) -> None:
-        self._add_rows(b"\n#", round, [_claim(round, liar, to, event, datagram, honest)])
+        self._add_rows(b"\n#", round, [_claim(round, liar, to, event, datagram, honest, contacts)])
 
     def traces(self, round: int, traces: list[bytes]) -> None:
         self._add_rows(b"\n~", round, traces)

@@ -310,8 +310,10 @@ class IslandRows:
             words(claims["to"], self._nodes),
             numbers(claims["event"].astype(np.int64)),
             *(numbers(claims[name], ~claims["whole"]) for name in layouts.CLAIMED),
-            *(numbers(claims[name], np.isnan(claims[name])) for name in layouts.HONEST),
-            numbers(claims["setpoint"], np.isnan(claims["setpoint"])),
+            *(
+                numbers(claims[name], np.isnan(claims[name]))
+                for name in (*layouts.HONEST, "setpoint", "contacts")
+            ),
         )
 
     def _arrived(self, traces: Records, end: int) -> pa.RecordBatch:

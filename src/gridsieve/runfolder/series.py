@@ -63,7 +63,7 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
         "node": _TEXT,
         "to": _TEXT,
         "event": pa.int64(),
-        **dict.fromkeys([*CLAIMED, *HONEST, "setpoint"], _FLOAT),
+        **dict.fromkeys([*CLAIMED, *HONEST, "setpoint", "contacts"], _FLOAT),
     },
     "arrivals": {"node": _TEXT, "to": _TEXT, "event": pa.int64(), "sent": pa.int64()},
     "scores": {"observer": _TEXT, "subject": _TEXT, "name": _TEXT, "value": _FLOAT},

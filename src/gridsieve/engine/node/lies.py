@@ -2,11 +2,17 @@
 
 from __future__ import annotations
 
+from math import nan
 from typing import TYPE_CHECKING, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.control.message import Message
+from gridsieve.control.readings.reading import opened_in, origin_in
+from gridsieve.control.wire.frame import Frame
+from gridsieve.control.wire.packet import Packet, read_packet
+from gridsieve.control.wire.seal import TAG_BYTES
 from gridsieve.faults.weather import NO_LIE
 from gridsieve.records.raw import Notes, trace
 
@@ -32,6 +38,8 @@ class Lies:
         self._neighbors = vec[i64](kit.neighbors)
         self._notes = notes
         self._hijacks: list[_Hijack] = []
+        self._site = kit.site
+        self._reader: tuple[Frame, Packet] | None = None  # most nodes never need it
 
     def note_sent(
         self, round: i64, sent: list[tuple[int, bytes, int]], honest: list[bytes]
@@ -54,7 +62,8 @@ class Lies:
             if not hijack.sent & bit:
                 self._notes.lie(round, place, neighbors[slot], "sent", event)
             if datagram != honest[slot]:
-                self._notes.claim(round, place, neighbors[slot], event, datagram, honest[slot])
+                to, contacts = neighbors[slot], self._contacts_in(datagram)
+                self._notes.claim(round, place, to, event, datagram, honest[slot], contacts)
             hijack.sent |= bit
             hijack.sent_now |= bit
 
@@ -70,6 +79,18 @@ class Lies:
         if not hijack.delivered >> slot & 1:
             hijack.delivered |= 1 << slot
             self._notes.lie(round, self._place, self._neighbors[slot], "delivered", event)
+
+    def _contacts_in(self, datagram: bytes) -> float:
+        """The bits of those that its own reading there has open. NaN without such a reading."""
+        if self._reader is None:
+            self._reader = Frame(), Packet(Message(0))
+        frame, packet = self._reader
+        frame.load(datagram[:-TAG_BYTES])
+        if read_packet(frame, self._site.grid, packet) is None:
+            for row in range(packet.rows):
+                if origin_in(frame.words, packet.row_at(row)) == self._site.index:
+                    return float(opened_in(frame.words, packet.row_at(row)))
+        return nan
 
     def _hijack(self, event: i64) -> _Hijack:
         for hijack in self._hijacks:
