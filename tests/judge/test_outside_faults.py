@@ -52,6 +52,21 @@ def test_but_not_in_an_island_that_was_on_one_host(run, fault):
     assert ("agreement", "share estimates apart") in broken(verdict)
 
 
+def test_the_slack_of_a_pause_that_was_measured_is_no_absence(run):
+    nodes = [f"isle/{at}" for at in range(8)]
+    run.info(hosts=[{"name": "a", "nodes": nodes, "islands": ["isle"]}, HOSTS[2]])
+    run.measure("skipped", 900, 930, *nodes)
+    verdict = told(run, "do = 'pause'; hosts = ['a']; at = 900; until = 930; slack_s = 1")
+    assert (verdict.status, verdict.judged) == ("held", run.judge().judged)
+
+
+def test_an_index_names_the_machine_that_took_its_place_too(run):
+    forget(run, 4)
+    run.info(hosts=[{"name": "a"}, *HOSTS[1:], HOSTS[0] | {"name": "spare", "replaces": 0}])
+    run.set("plant", "node == 'isle/5' and round == 900", voltage=0.94)
+    assert not broken(told(run, "do = 'partition'; hosts = [0]; at = 700; until = 780"))
+
+
 @pytest.mark.parametrize(
     ("times", "quiet", "upset"),
     [

@@ -112,6 +112,9 @@ def _add_machines(
     names = dict.fromkeys([*_hosts(ledger), *(name for one in epochs for name in one.hosts)])
     hosts = {name: HostRecord(name) for name in names}
     indexes = {name: index for index, name in enumerate(hosts)}
+    for writer in ledger.writers.values():
+        if indexes.get(writer.name, writer.index) != writer.index:
+            hosts[writer.name].replaces = writer.index
     cells: dict[bytes, Cell] = {}
     live = {writer.name for writer in ledger.live()} if ledger.is_over() else set()
     for island, run in zip(planned.islands, runs, strict=True):

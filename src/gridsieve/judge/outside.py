@@ -22,6 +22,7 @@ from gridsieve.system import folders
 FILE_NAME = "outside.toml"
 _UNIX_SLACK_S = 1.0
 _SLOW_SYNC = 5  # rounds
+_ABSENCES = ("skipped", "no_plant", "restart", "lost")
 
 
 class _File(msgspec.Struct, forbid_unknown_fields=True):
@@ -68,19 +69,25 @@ def place(faults: list[OutsideFault], path: Path, scenario: Scenario, run: RunIn
 
 
 def added(placed: list[Placed], faults: list[FaultSpan]) -> list[FaultSpan]:
-    """The measured faults and those that were told. A restart that was measured counts once."""
-    restarts = [fault for fault in faults if fault.kind == "restart"]
+    """The measured faults and those that were told. A restart that was measured counts once.
 
-    def known(row: FaultSpan) -> bool:
+    So does any absence whose times were told with slack, as the run has dated it better.
+    """
+
+    def was_measured(row: FaultSpan, *kinds: str) -> bool:
         return any(
             one.node == row.node and one.start <= row.until and row.start <= one.until
-            for one in restarts
+            for one in faults
+            if one.kind in kinds
         )
 
-    told = (row for one in placed for row in one.rows)
-    return faults + [
-        r._replace(kind="skipped") if r.kind == "restart" and known(r) else r for r in told
-    ]
+    told = []
+    for row in (row for one in placed for row in one.rows):
+        if row.kind == "restart" and was_measured(row, "restart"):
+            told.append(row._replace(kind="skipped"))
+        elif not (row.margin and row.kind in _ABSENCES and was_measured(row, *_ABSENCES)):
+            told.append(row)
+    return faults + told
 
 
 def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> list[Placed]:
@@ -89,7 +96,7 @@ def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> list[Placed
         raise InputError("hosts: give either hosts or nodes")
     if unknown := set(fault.nodes).difference(*(island.nodes for island in scenario.islands)):
         raise InputError(f"nodes: the run has no node {min(unknown)!r}")
-    named = [_host(name, run.hosts) for name in fault.hosts]
+    named = [at for name in fault.hosts for at in _machines(name, run.hosts)]
     placed, misses = [], []
     for own, rounds in _periods(run):
         present = [own.hosts[at] for at in named if at in own.cells[0].hosts]
@@ -207,10 +214,10 @@ def _struck(
                 yield "noted", node, ""
 
 
-def _host(name: str | int, machines: list[HostRecord]) -> int:
-    for number, host in enumerate(machines):
-        if name in (number, host.name):
-            return number
+def _machines(name: str | int, machines: list[HostRecord]) -> list[int]:
+    """An index names a host's replacements too."""
+    if found := [at for at, host in enumerate(machines) if name in (at, host.name, host.replaces)]:
+        return found
     known = ", ".join(host.name for host in machines) or "none"
     raise InputError(f"hosts: the run has no host {name!r}; it has {known}")
 

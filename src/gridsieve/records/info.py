@@ -100,6 +100,7 @@ class HostRecord(msgspec.Struct):
     nodes: list[str] = []  # that ran here last
     islands: list[str] = []  # likewise, their plants
     lost: bool = False  # it failed, and did not come back
+    replaces: int | msgspec.UnsetType = msgspec.UNSET  # the index of the host whose place it took
     # Only older releases have these:
     final: bool = True  # its stores were logged when its last start ended
     left: int | None = None  # the first round that it did not run, if it logged its stores and left
