@@ -10,12 +10,26 @@ from outside_folder import COLUMNS, HIJACKED, JOINING, Folder
 from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
-SWINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its converter swings")
+LASTING_SPOOF = "every-kind-and-a-lasting-spoof"
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(n, marks=[SWINGS] if "lasting-spoof" in n else []) for n in SCENARIOS]
-)
+@pytest.fixture(scope="module")
+def spoofed(module_shell):
+    """What the second checker finds wrong: with the verdict alone, and with the promises too."""
+    with running(module_shell, LASTING_SPOOF, *VIRTUAL) as run:
+        return run.wrong(must_hold=False), run.wrong()
+
+
+def test_both_checkers_agree_on_a_lasting_spoof(spoofed):
+    assert spoofed[0] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its converter swings")
+def test_the_promises_hold_under_it(spoofed):
+    assert spoofed[1] == []
+
+
+@pytest.mark.parametrize("name", [name for name in SCENARIOS if name != LASTING_SPOOF])
 def test_the_promises_hold_as_written(shell, name):
     with running(shell, name, *VIRTUAL) as run:
         wrong = run.wrong()
