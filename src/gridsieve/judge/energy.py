@@ -10,13 +10,12 @@ from gridsieve.judge.equipment import equipped
 from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.shedding import Delays
-from gridsieve.judge.terms import NEAR_LIMIT, Array
+from gridsieve.judge.terms import NEAR_LIMIT, OFF_SHARE, Array
 from gridsieve.judge.verdict import Balance, ConverterEnergy, Energy
 from gridsieve.scenario import dynamics
 from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.equipment import ROUND_TRIP_EFFICIENCY, most_share, round_hours
 
-OFF_SHARE = 0.03  # from the common share, beyond what the ammeters' errors explain
 OFF_ROUNDS = 100  # in a row, before that counts
 _PARTS = 1e6  # of a kilowatt. Sums of whole numbers do not depend on the chunks' lengths.
 _MOST_KW = 1e7

@@ -28,6 +28,7 @@ HOPS: Final = 8
 CALM: Final = 0.01  # the most stir in a round that counts as judged
 MEAN_VOLTAGE_LIMIT: Final = 0.01  # how far the mean may be from nominal, in a quiet island
 SHARE_LIMIT: Final = 0.01  # and two shares from each other, beyond both ammeters' errors
+OFF_SHARE: Final = 0.03  # from the common share, beyond what the ammeters' errors explain
 NEAR_LIMIT: Final = 0.01  # per unit, of a voltage or a share
 DARK_VOLTAGE: Final = 0.1  # a bus under this is dark
 VOLTAGE_OFF: Final = 0.02  # a forgery or a sensor that is further off must be noticed

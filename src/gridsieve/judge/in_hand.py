@@ -1,7 +1,7 @@
-"""What a genset's ramp would have allowed, had it been kept at its equal share.
+"""What gensets and batteries could have given, had they been kept at their equal shares.
 
-The plant's ceiling is one step above wherever the controllers have put the genset, so it cannot
-clear them. A ramp counts only while the scenario has moved faster than it.
+A genset's ceiling is one step above wherever the controllers have put it, and a battery is empty
+when they have emptied it. So the limits that the plant has recorded cannot clear them.
 """
 
 from typing import NamedTuple
@@ -12,7 +12,8 @@ from gridsieve.judge import windows
 from gridsieve.judge.grid import Loads, equal_shares
 from gridsieve.judge.recorded import Recorded
 from gridsieve.judge.sections import Sections
-from gridsieve.judge.terms import STEP_ROUNDS, Array
+from gridsieve.judge.terms import OFF_SHARE, QUIET, STEP_ROUNDS, Array
+from gridsieve.records.rounding import STEP
 from gridsieve.scenario.conditions import Conditions
 
 _GRAIN = 2.0**-30  # sums of its multiples are exact, so no seam between chunks can show
@@ -23,7 +24,36 @@ class InHand(NamedTuple):
     outrun: Array  # by round and point: its section's loads have risen faster than the ramps
 
 
-def in_hand(chunk: Recorded, sections: Sections, loads: Loads, stepped: Array) -> InHand:
+def in_hand(
+    chunk: Recorded, sections: Sections, stated: Conditions, loads: Loads, stepped: Array
+) -> InHand:
+    ceilings, outrun = _ramps(chunk, sections, loads, stepped)
+    if any(bus.capacity_kwh for bus in chunk.setting.case.island.buses):
+        ceilings = np.where(_squandered(chunk, sections, stated, loads), stated.max_share, ceilings)
+    return InHand(ceilings, outrun)
+
+
+def _squandered(chunk: Recorded, sections: Sections, stated: Conditions, loads: Loads) -> Array:
+    """Those that ran empty 200 rounds before they would have at equal shares, until then."""
+    empty = sections.of_nodes(chunk.equipment["soc"]) <= STEP
+    unspent = np.where(empty, stated.max_share, loads.rated.max_share)
+    steered, new = _steered(chunk), chunk.new
+    due = _due_shares(chunk, sections, loads.rated._replace(max_share=unspent), steered)
+    more = np.nan_to_num(chunk.share - due)
+    losses = np.nan_to_num(sections.mean(more, steered * chunk.setting.grid.rating_kw)).clip(0)
+    more -= sections.of_nodes(losses) + OFF_SHARE + 2 * chunk.setting.grid.sheet.current_error
+    # Equal shares are promised only while all of the section's nodes are sound and connected.
+    together = sections.together(chunk.setting.timeline.piece[chunk.stretch], chunk.healthy)
+    more = np.where(steered & (together == sections.node_count), more, more.clip(max=0))
+    debt = chunk.with_history("energy overspent", np.zeros(more.shape))
+    debt[new] = _following(np.zeros(more[new].shape), debt[new.start - 1], -more[new])
+    lacks = empty & (due > 0) & (debt < 0)
+    early = chunk.accrued("emptied early", -debt >= QUIET * due, lacks) > 0
+    return chunk.with_history("squandered", early)
+
+
+def _ramps(chunk: Recorded, sections: Sections, loads: Loads, stepped: Array) -> InHand:
+    """A ramp counts only while the scenario has moved faster than it."""
     grid, now, rated = chunk.setting.grid, loads.conditions.max_share, loads.rated.max_share
     if not (own := np.isfinite(grid.ramp_step)).any():
         return InHand(now, np.zeros((len(now), 1), bool))

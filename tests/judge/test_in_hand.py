@@ -1,4 +1,4 @@
-"""A genset's ramp is a cause if the scenario outran it, and not if a policy threw it off."""
+"""A slow genset or an empty battery is a cause only if a sound policy would have had it too."""
 
 import pytest
 from judge_rigs import calm, event, island
@@ -69,3 +69,26 @@ def test_and_one_that_a_policy_began_has_none(tmp_path):
     verdict = judged(tmp_path, ring(range(4), 10), control=policy)
     assert set(verdict.unsafe_incidents) == {"none"}
     assert verdict.promises["agreement"] == "broken"
+
+
+class Favoring(Screened):
+    """Node 0 carries more than its share through the start-up."""
+
+    def steer(self, own, message):
+        return (
+            1.025 + 0.06 * (self.site.index == 0)
+            if own.round < 190
+            else super().steer(own, message)
+        )
+
+
+@pytest.mark.parametrize(
+    ("policy", "capacity_kwh", "cause"),
+    [(f"{__file__}:Favoring", 0.045, None), ("screened", 0.02, "overload")],
+    ids=["faulty", "sound"],
+)
+def test_a_battery_that_a_policy_emptied_early_is_no_cause(tmp_path, policy, capacity_kwh, cause):
+    isle = ring([], 0, max_a=25, trip_after_ms=2100)
+    isle["buses"][0] |= {"capacity_kwh": capacity_kwh, "initial_soc": 1.0}
+    verdict = judged(tmp_path, isle, control={"policy": policy})
+    assert [trip.cause for trip in verdict.trips] == [cause]

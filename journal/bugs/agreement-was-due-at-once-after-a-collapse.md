@@ -1,0 +1,9 @@
+# Agreement was due at once after a collapse
+
+A model that tested made-up sites found two cases. After a night with empty batteries, `agreement` broke in the very round of sunrise. And it broke for a node that said `dark` while its bus was dark, as a genset was still ramping up.
+
+Limits and loads do not end the quiet. They only widen the tolerances by the size of their move, which can be 0.1 while the voltage is off by 1.
+
+An island now has 200 rounds to settle after a collapse that its loads forced, and a true `dark` is no failure. A collapse that a policy began gets no such time, and `safe` is as strict as before. I did not end the quiet at each sag under the limit, since a site that sheds load would then hardly be judged.
+
+The tests are `test_agreement_has_time_to_settle_after_a_forced_collapse` and `test_and_one_that_a_policy_began_has_none`.
