@@ -78,3 +78,11 @@ def test_but_no_more_than_after_an_event(sunrise, tmp_path):
     run = sunrise.copy(tmp_path / "run")
     run.set("rounds", "round == 800 and node == 'i/1'", status="dark")
     assert ("agreement", "a connected node is ok") in broken(run.judge())
+
+
+def test_a_collapse_gives_no_time_to_another_section(tmp_path):
+    isle = with_spur(rating_kw=40, max_kw=10, load_kw=40)
+    run = calm(tmp_path / "run", FEEDER | {"at": 0}, rounds=260, isle=isle)
+    assert run.judge().promises["agreement"] == "held"
+    run.set("plant", "round == 240 and node == 'i/1'", share=lambda old: old + 0.06)
+    assert ("agreement", "true shares apart") in broken(run.judge())

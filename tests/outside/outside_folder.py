@@ -166,7 +166,7 @@ class Island:
         self._find_pieces()
         self.unwatched = unwatched(self)
         self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
-        self.settled = self.quiet & ~self._recovering()
+        self.recovering = self._recovering()
         shed = [part.during & part._had_to_shed() for part in self.sections()]
         self.grid.find_stir(
             self.quiet & ~lately(np.any(shed, axis=0), SETTLE), self.column["share"]
@@ -213,7 +213,7 @@ class Island:
             for a, b in spans(over[:, bus] | flat_out[:, bus]):
                 forced[a:b, bus] = np.logical_or.accumulate(over[a:b, bus])
         lingers = forced & ~over & (self.voltage < self.grid.limits["voltage"][0])
-        return (lingers | lately(forced & (self.voltage < 0.7), SETTLE - 1)).any(axis=1)
+        return lingers | lately(forced & (self.voltage < 0.7), SETTLE - 1)
 
     def _had_to_shed(self) -> np.ndarray:
         """When a relay's bus was near its threshold, and the controllers could not help that."""

@@ -174,11 +174,12 @@ def agreement_binds(isle: Island) -> np.ndarray:
         part.during * (part.own & ~(bound(part) & (part.grid.stir <= 0.01)[:, None])).mean(axis=1)
         for part in isle.sections()
     )
-    return (1 - free_to_differ) * (isle.settled & isle.few)
+    return (1 - free_to_differ) * (isle.quiet & isle.few)
 
 
 def binds(part: Island) -> np.ndarray:
-    return part.during & part.settled & part.assumed & part.grid.bearable
+    settled = part.quiet & ~part.recovering[:, part.inside].any(axis=1)
+    return part.during & settled & part.assumed & part.grid.bearable
 
 
 def bound(part: Island) -> np.ndarray:
@@ -192,7 +193,7 @@ def agreement(isle: Island) -> Iterator[str]:
     for part in isle.sections():
         yield from agreement_in(part)
     dead = isle.grid.dead[:, : len(isle.nodes)] & (abs(isle.column["voltage"]) < 0.001)
-    dark = ~lately(~dead, 50) & isle.healthy & isle.running & (isle.settled & isle.few)[:, None]
+    dark = ~lately(~dead, 50) & isle.healthy & isle.running & (isle.quiet & isle.few)[:, None]
     yield from first(isle, dark & (isle.status == OK), "ok in a dead section")
 
 

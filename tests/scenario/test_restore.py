@@ -101,6 +101,14 @@ def test_it_ends_the_bursts_of_the_nodes_that_it_names(at, named):
     assert scenario.loads(scenario.dumps(found)).events == found.events
 
 
+def test_the_rest_of_a_burst_does_not_overtake_a_later_limit():
+    bursts = {"at": 10, "do": "limit", "nodes": ["i/1", "i/2"], "max_kw": 15, "period": 80}
+    later = {"at": 20, "until": 60, "do": "limit", "nodes": ["i/2"], "max_kw": 5}
+    order = {"at": 30, "do": "restore", "nodes": ["i/1"]}
+    found, wanted = faced(bursts, later, order), faced(bursts, later)
+    assert (found.max_share[:, 2] == wanted.max_share[:, 2]).all()
+
+
 @pytest.mark.parametrize("format, agreement", [(6, "held"), (5, "broken")])
 def test_it_leaves_the_cut_of_a_neighbor(tmp_path, format, agreement):
     """Up to format 5 it did not, so such a folder is judged as if the link had come back."""

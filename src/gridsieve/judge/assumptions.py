@@ -65,8 +65,8 @@ class Coverage:
 
     def see(self, chunk: Chunk) -> None:
         """After the checks. A round that fails even a widened tolerance has been judged."""
-        quiet = chunk.settled & chunk.running.any(axis=1)
-        calm = quiet[:, None] & (chunk.sections.of_nodes(chunk.stir) <= CALM)
+        quiet = chunk.settled & chunk.running.any(axis=1, keepdims=True)
+        calm = quiet & (chunk.sections.of_nodes(chunk.stir) <= CALM)
         further = {
             "agreement": calm | chunk.broke["agreement"][:, None],
             "safe": chunk.started,

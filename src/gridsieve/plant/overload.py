@@ -67,12 +67,30 @@ def _check_sizes(island: Island) -> None:
             raise InputError(f"island {island.name!r}: {key} = {min(values):g} is under {least:g}")
 
 
-def _behind_switches(island: Island, schedule: Schedule) -> set[int]:
-    """The buses that reach a converter only through a line that is open, or has a relay."""
+def _firm_parts(island: Island, schedule: Schedule) -> list[list[int]]:
+    """The buses of each part with a converter, if all lines with a relay were open too."""
     guarded = {line for relay in relays(island) for line in relay.lines}
     firm = [not schedule.openings[at] and at not in guarded for at in range(len(island.lines))]
-    sourceless = [own for own in joined_buses(island, firm) if own[0] >= len(island.converters)]
-    return {bus for own in sourceless for bus in own}
+    return [own for own in joined_buses(island, firm) if own[0] < len(island.converters)]
+
+
+def _keep_only(buses: list[int], island: Island, schedule: Schedule) -> None:
+    """Take out all loads but theirs, and all that can be shed."""
+    kept = set(buses)
+    for at, bus in enumerate(island.bus_order):
+        schedule.shed(at, bool(bus.shed_below))
+        if at not in kept:
+            schedule.power_kw[at] = schedule.current_kw[at] = schedule.resistance_kw[at] = 0.0
+
+
+def _leaves_a_part(island: Island, schedule: Schedule, circuit: Circuit) -> bool:
+    """Whether some part's own load could be carried, once switches had cut off the rest."""
+    found = False
+    for part in _firm_parts(island, schedule):
+        _keep_only(part, island, schedule)
+        found = found or _overload(circuit, 0) is None
+    _keep_only(list(range(len(island.buses))), island, schedule)
+    return found
 
 
 def precheck(scenario: Scenario, since: int = 0) -> None:
@@ -99,16 +117,9 @@ def precheck(scenario: Scenario, since: int = 0) -> None:
         circuit.lift_limits()
         schedule.advance(since)
         sheddable = [at for at, bus in enumerate(island.bus_order) if bus.shed_below]
-        rewirings, spared = -1, set[int]()
         for round in chain([since], iter(schedule.next_change, None)):
-            if rewirings != schedule.rewirings:
-                for at in spared:
-                    schedule.shed(at, False)
-                rewirings, spared = schedule.rewirings, _behind_switches(island, schedule)
             for at in sheddable:
                 schedule.shed(at, True)
-            for at in spared:
-                schedule.power_kw[at] = schedule.current_kw[at] = schedule.resistance_kw[at] = 0.0
             cause = _overload(circuit, round)
-            if cause is not None:
+            if cause is not None and not _leaves_a_part(island, schedule, circuit):
                 raise InputError(cause)

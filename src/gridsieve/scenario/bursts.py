@@ -105,15 +105,22 @@ def _ended(events: list[Event], number: int) -> Event:
 
 
 def _pieces(burst: Event, ends: _Ends) -> Iterator[Event]:
-    """After each `restore`, a burst goes on for the other nodes and lines."""
+    """After each `restore`, a burst goes on for the other nodes and lines.
+
+    Those keep its start, which ranks it among others. But a cut's nodes must stay one group.
+    """
     if not ends or burst.until is None:
         yield burst
         return
-    within = {at for at in ends.values() if burst.at < at < burst.until}
-    for at, until in pairwise([burst.at, *sorted(within), burst.until]):
-        over = {part for part, end in ends.items() if end <= at}
-        nodes = [node for node in burst.nodes if frozenset([node]) not in over]
-        lines = [line for line in burst.lines if frozenset(line) not in over]
+    own_ends = {part: min(ends.get(part, burst.until), burst.until) for part in _parts(burst)}
+    later = sorted({end for end in own_ends.values() if end > burst.at})
+    for since, until in pairwise([burst.at, *later]):
+        if burst.do == "cut":
+            at, parts = since, {part for part, end in own_ends.items() if end >= until}
+        else:
+            at, parts = burst.at, {part for part, end in own_ends.items() if end == until}
+        nodes = [node for node in burst.nodes if frozenset([node]) in parts]
+        lines = [line for line in burst.lines if frozenset(line) in parts]
         yield structs.replace(burst, at=at, until=until, nodes=nodes, lines=lines)
 
 

@@ -249,15 +249,17 @@ def test_an_island_that_is_too_large_to_try_is_named():
     assert "Too large for the controllers to be tried here: big." in check.describe(analysis)
 
 
-@pytest.mark.parametrize("attack", ["constant", "stealth"])
-def test_it_foresees_the_cut_out_of_a_plain_liar(tmp_path, monkeypatch, attack):
+@pytest.mark.parametrize(
+    ("attack", "policy"), [("constant", "screened"), ("stealth", "screened"), ("constant", "trim")]
+)
+def test_it_foresees_the_cut_out_of_a_plain_liar(tmp_path, monkeypatch, attack, policy):
     monkeypatch.setattr(rehearsal, "MOST_CONTROLLERS", 0)  # which has no attack, and is slow
     lie = {"at": 20, "until": 60, "do": "hijack", "nodes": ["s/0"], "attack": attack}
     lie |= {"share": 0.0} if attack == "constant" else {}
     events = [lie, {"at": 80, "do": "reinstate", "nodes": ["s/0"]}]
     buses = [{"rating_kw": 40, "load_kw": 28}] * 4
     tables = site(*buses, island={"trip_isolated_after_ms": 100}, event=events, rounds=120)
-    built = gridsieve.build(tables)
+    built = gridsieve.build(tables | {"control": {"policy": policy}})
     (foreseen,) = check.analyse(built).islands
     (judged,) = gridsieve.run(built, tmp_path, engine="virtual").verdict.islands
     spans = [
@@ -265,7 +267,7 @@ def test_it_foresees_the_cut_out_of_a_plain_liar(tmp_path, monkeypatch, attack):
         for left in (foreseen.departures, judged.assumptions_left)
     ]
     assert spans[0] == pytest.approx(spans[1], abs=5)
-    assert bool(spans[0]) == (attack == "constant")
+    assert bool(spans[0]) == ((attack, policy) == ("constant", "screened"))
 
 
 def with_spurs(*spurs, events=(), **line):
@@ -278,6 +280,7 @@ def with_spurs(*spurs, events=(), **line):
 
 def test_a_short_circuit_behind_a_relay_is_for_the_run_to_show():
     precheck(with_spurs({"load_ohm": 0.01}, max_a=200), "site", plug_ins=False)
+    precheck(with_spurs({"load_ohm": 0.01, "rating_kw": 30}, max_a=200), "site", plug_ins=False)
     with pytest.raises(InputError, match="cannot carry its load at the start"):
         precheck(with_spurs({"load_ohm": 0.01}), "site", plug_ins=False)
 

@@ -217,7 +217,7 @@ class Agreement(Check):
         exceptions: Exceptions,
     ) -> None:
         """Judge the quiet rounds."""
-        judged = np.where(chunk.settled[:, None], values, np.nan)
+        judged = np.where(chunk.settled, values, np.nan)
         worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
         if worst >= 0:
             self.worst[figure] = finite(worst)
@@ -240,7 +240,7 @@ class Agreement(Check):
         yield UNTOLD_LOAD, chunk.loads.incomplete & pressed
 
     def _trust(self, chunk: Chunk) -> None:
-        graph, quiet = self.graph, chunk.settled[:, None]
+        graph, quiet = self.graph, np.broadcast_to(chunk.settled, chunk.present.shape)
 
         def describe_status(row: int, node: int) -> tuple[str, str]:
             status = STATUS_NAMES[chunk.status[row, node]]
@@ -266,7 +266,7 @@ class Agreement(Check):
             lit = quiet & dark & chunk.healthy & chunk.active & (chunk.status == OK)
             self.scorecard.sweep(chunk, "a node in a dead section is dark", lit, describe_light)
         mates = self._mates[chunk.stretch] & ~self.timeline.tapped[chunk.stretch]
-        wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
+        wary = quiet[:, graph.observer] & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
         if wary.any():
             mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
             doubting = graph.by_observer(np.logical_or, wary, False)
@@ -277,7 +277,7 @@ class Agreement(Check):
 
 def _flows_where(chunk: Chunk, wrong: Array) -> Iterator[SectionFlow]:
     """Of the quiet rounds that are new."""
-    return flows(chunk, np.flatnonzero(wrong.any(axis=1) & chunk.settled))
+    return flows(chunk, np.flatnonzero((wrong & chunk.settled).any(axis=1)))
 
 
 def _beyond_help(chunk: Chunk, wrong: Array) -> Exceptions:

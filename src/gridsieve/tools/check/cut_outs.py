@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from gridsieve.faults.weather import rounds_of
+from gridsieve.plugins import POLICIES
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import Standing, compromised
 from gridsieve.scenario.events import fitting
@@ -14,7 +15,8 @@ from gridsieve.scenario.model import Event, Scenario
 def with_cut_outs(part: Scenario) -> Scenario:
     """One island, with a `trip` for each plain liar, from the earliest round that it can come."""
     (island,) = part.islands
-    if island.trip_isolated_after_ms is None:
+    is_baseline = part.control_of(island).policy in POLICIES.keys() - {"screened"}
+    if island.trip_isolated_after_ms is None or is_baseline:  # which isolates nobody
         return part
     delay = rounds_of(island.trip_isolated_after_ms, part.round_ms)
     trips = []
