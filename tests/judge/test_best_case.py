@@ -16,7 +16,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.tools.archive import Archive
 
 EXACT = {"voltage_error": 0, "current_error": 0, "line_error": 0}
-SEEDS = 40
+SEEDS = 60
 
 
 def frozen_pair(path, scale):

@@ -8,7 +8,7 @@ from judge_spoiling import fails, holds, rows
 from judge_streaming import streamed
 
 from examples.batteries import Batteries
-from gridsieve.attacks.breaker import BreakerLie
+from gridsieve.attacks import Attack
 from gridsieve.attacks.readings import Signer
 from gridsieve.cli.verdict import describe
 from gridsieve.judge.island import judge_island
@@ -200,14 +200,21 @@ def test_a_byzantine_that_signs_false_contacts_is_a_false_watcher(tmp_path):
     assert "watchers" in left(sail(tmp_path, TIE, liar, isle=isle).judge())
 
 
-class Hiding(BreakerLie):
+class Hiding(Attack):
+    opened = 0
+
     def start(self):
-        self.claim, self.signer = "hide", Signer(self)
+        self.signer = Signer(self)
+
+    def plan(self, truth):
+        self.signer.offer((truth.voltage, truth.share), opened=self.opened)
+
+    def tamper(self, slot, packet):
+        self.signer.swap(packet)
 
 
-class Truthful(BreakerLie):
-    def start(self):
-        self.claim, self.signer = "true", Signer(self)
+class Truthful(Hiding):
+    opened = None
 
 
 @pytest.mark.parametrize(

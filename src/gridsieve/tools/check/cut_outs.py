@@ -5,18 +5,18 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from gridsieve.faults.weather import rounds_of
-from gridsieve.plugins import POLICIES
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import Standing, compromised
 from gridsieve.scenario.events import fitting
 from gridsieve.scenario.model import Event, Scenario
 
+_NEVER_ISOLATE = ("average", "trim")
+
 
 def with_cut_outs(part: Scenario) -> Scenario:
     """One island, with a `trip` for each plain liar, from the earliest round that it can come."""
     (island,) = part.islands
-    is_baseline = part.control_of(island).policy in POLICIES.keys() - {"screened"}
-    if island.trip_isolated_after_ms is None or is_baseline:  # which isolates nobody
+    if island.trip_isolated_after_ms is None or part.control_of(island).policy in _NEVER_ISOLATE:
         return part
     delay = rounds_of(island.trip_isolated_after_ms, part.round_ms)
     trips = []
