@@ -41,7 +41,8 @@ def false_words(chunk: Recorded, line_closed: Array) -> FalseWords:
         for place, number in enumerate(np.flatnonzero(watched).tolist()):
             says = stated[:, :, node].copy()
             says[signed >> place & 1, rows] = True
-            closed = line_closed[:, list(chunk.setting.grid.breakers[number].lines)].all(axis=1)
+            lines = list(chunk.setting.grid.breakers[number].lines)
+            closed = np.asarray(line_closed[:, lines].all(axis=1))
             steady = ~windows.lately(np.diff(closed, prepend=closed[0]), PHYSICS - 1)
             nodes.append(node)
             breakers.append(number)
