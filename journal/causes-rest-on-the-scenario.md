@@ -13,7 +13,8 @@ The sound genset is pushed down only by a step in the scenario, less what the se
 
 ## Wrong guesses
 
-- I took every hijacked converter's share as given. Under `average`, a liar's converter is still steered, and moves with the collapse that the policy makes. The other gensets then seemed outrun, and an older test caught a false `held`. Now only a converter that malware drives, or that has a broken sensor, is taken as given. One that holds keeps the share that it had.
+- I took every hijacked converter's share as given. Under `average`, a liar's converter is still steered, and moves with the collapse that the policy makes. The other gensets then seemed outrun, and an older test caught a false `held`. Now only a converter that malware drives, or that has a broken sensor, is taken as given.
+- A genset that could not steer was taken to keep the share that it had. A model that tested this cut its links for three rounds, just after the policy had thrown it off, and the trip was excused again. It now keeps the share that was due.
 - I ended the quiet only once a forced sag was under 0.7. The rounds on the way down were then judged, although all converters were flat out.
 
 ## Left

@@ -37,7 +37,16 @@ def judged(tmp_path, isle, *events, **tables):
     return run.judge()
 
 
-@pytest.mark.parametrize("step", [[], [event(250, "load", "i/2", scale=1.15)]])
+@pytest.mark.parametrize(
+    "step",
+    [
+        [],
+        [event(250, "load", "i/2", scale=1.15)],
+        [event(252, "cut", "i/0", until=255)],
+        [event(252, "sensor", "i/0", until=255, sensor="current", fault="bias", size=1e-4)],
+    ],
+    ids=["alone", "at a step", "before a cut", "before a broken sensor"],
+)
 def test_a_trip_that_a_policy_caused_has_no_cause(tmp_path, step):
     verdict = judged(tmp_path, ring([0], 25, max_a=15), UNQUIET, *step, control=STUMBLING)
     assert [trip.cause for trip in verdict.trips] == [None]

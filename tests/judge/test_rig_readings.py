@@ -81,6 +81,14 @@ def test_without_its_ammeter_it_leaves_the_verdict_open(tmp_path, metered):
     assert "a rig's `load`" in verdict.inconclusive[0]
 
 
+def test_a_rig_may_start_dark_but_not_go_dark(tmp_path):
+    run = as_rig(tmp_path)
+    run.set("plant", "round < 5", voltage=0.0)
+    assert run.judge().promises["safe"] == "held"
+    run.set("plant", "round == 100", voltage=0.0)
+    assert run.judge().promises["safe"] == "broken"
+
+
 def test_noise_is_no_stir_in_a_split_rig_either(tmp_path):
     (island,) = tomllib.loads(EXAMPLE.read_text())["island"]
     spur = {"at": 0, "do": "line", "lines": [["bench/e", "bench/x"]]}

@@ -123,6 +123,8 @@ class Grid:
         self.stated_load, self._stated = self.load, self.moving
         self._find_sections()
         self._stated_ceiling, seconds = self.ceiling.copy(), folder.scenario["round_ms"] / 1000
+        own = [one for one in folder.scenario.get("series", []) if {*one["nodes"]} & {*names}]
+        seconds *= max((one.get("compress", 1) for one in own), default=1)
         self.ramp = stated("ramp_kw_per_s", np.inf)[:n] * seconds / self.rating.clip(1e-9)
         if (folder.path / "equipment.parquet").exists():
             self._equip(pq.read_table(folder.path / "equipment.parquet").to_pandas())

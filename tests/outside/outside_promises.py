@@ -7,7 +7,6 @@ import numpy as np
 from outside_caught import DRIVES, PLAIN_LIES, caught
 from outside_durable import durable
 from outside_folder import (
-    DARK,
     DEGRADED,
     FAULTY,
     HIJACKED,
@@ -213,8 +212,7 @@ def agreement_in(isle: Island) -> Iterator[str]:
         for name, among in (("voltage", member), ("share", member & ~outvoted & (led | ~stuck))):
             gap = spread(isle.column[f"est_{name}"], among)
             yield from first(isle, gap > 0.005 + slack, f"est_{name} apart", gap)
-        in_the_dark = (isle.status == DARK) & lately(isle.column["voltage"] < 0.1, 10)
-        yield from first(isle, member & isle.ran & (isle.status != OK) & ~in_the_dark, "not ok")
+        yield from first(isle, member & isle.ran & (isle.status != OK), "not ok")
         member &= isle.assumed_mended[:, None]
         doubted = np.isin(isle.holds, (SUSPECT, FAULTY)) & member[:, :, None] & member[:, None, :]
         if isle.scenario["control"]["policy"] != "screened":

@@ -101,6 +101,12 @@ def test_it_ends_the_bursts_of_the_nodes_that_it_names(at, named):
     assert scenario.loads(scenario.dumps(found)).events == found.events
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="each burst has an until by then")
+def test_an_injected_one_can_end_bursts_too():
+    running = built({"at": 10, "do": "trip", "nodes": ["i/1"], "period": 20})
+    assert scenario.read_event('{do = "restore", nodes = ["i/1"]}', running, 35)
+
+
 def test_the_rest_of_a_burst_does_not_overtake_a_later_limit():
     bursts = {"at": 10, "do": "limit", "nodes": ["i/1", "i/2"], "max_kw": 15, "period": 80}
     later = {"at": 20, "until": 60, "do": "limit", "nodes": ["i/2"], "max_kw": 5}

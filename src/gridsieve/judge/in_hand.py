@@ -38,7 +38,7 @@ def _squandered(chunk: Recorded, sections: Sections, stated: Conditions, loads: 
     empty = sections.of_nodes(chunk.equipment["soc"]) <= STEP
     unspent = np.where(empty, stated.max_share, loads.rated.max_share)
     steered, new = _steered(chunk), chunk.new
-    due = _due_shares(chunk, sections, loads.rated._replace(max_share=unspent), steered)
+    due = _due_shares("due if charged", chunk, sections, loads.rated._replace(max_share=unspent))
     more = np.nan_to_num(chunk.share - due)
     losses = np.nan_to_num(sections.mean(more, steered * chunk.setting.grid.rating_kw)).clip(0)
     more -= sections.of_nodes(losses) + OFF_SHARE + 2 * chunk.setting.grid.sheet.current_error
@@ -60,12 +60,15 @@ def _ramps(chunk: Recorded, sections: Sections, loads: Loads, stepped: Array) ->
     if grid.ramps_power:  # the plant has recorded the share that this comes to
         now = np.where(now < rated, np.minimum(now * chunk.voltage, rated), now)
     steered = _steered(chunk)
-    due = chunk.with_history("due shares", _due_shares(chunk, sections, loads.rated, steered))
+    due = chunk.with_history("due shares", _due_shares("due", chunk, sections, loads.rated))
     sound, new = chunk.with_history("sound shares", due.copy()), chunk.new
     before = sound[new.start - 1] if new.start else np.fmin(chunk.share[0], due[0])
     falls = _forced_falls(chunk) * stepped[:, None]
     rises = np.where(falls > 0, -falls, grid.ramp_step)
-    sound[new, own] = _following(due[new, own], before[own], rises[new, own])
+    # Malware or a broken sensor moves it as they moved the real one.
+    moved = np.nan_to_num(chunk.share - windows.previous(chunk.share, np.nan))
+    aim, rises = np.where(_compromised(chunk), (rated, moved), (due, rises))
+    sound[new, own] = _following(aim[new, own], before[own], rises[new, own])
 
     reach = np.minimum(windows.previous(sound, np.inf).clip(0) + grid.ramp_step, rated)
     behind = sections.of_nodes(sections.reduce(np.logical_or, reach < due, False))
@@ -85,13 +88,23 @@ def _compromised(chunk: Recorded) -> Array:
     return np.asarray(chunk.driven | ~chunk.setting.timeline.sensing[chunk.stretch])
 
 
-def _due_shares(chunk: Recorded, sections: Sections, rated: Conditions, steered: Array) -> Array:
-    """If the steered converters shared what the others leave. One that holds keeps its share."""
+def _due_shares(name: str, chunk: Recorded, sections: Sections, rated: Conditions) -> Array:
+    """If the steered converters shared what the others leave. One that holds keeps its due."""
+    steered = _steered(chunk)
+    holds = ~steered & ~_compromised(chunk)
+    due = _shared(chunk, sections, rated, steered | holds, chunk.share)
+    before = np.where(holds & (chunk.rounds > 0)[:, None], np.nan, due)
+    kept = chunk.last_known(name, before)
+    if not holds.any():
+        return due
+    return _shared(chunk, sections, rated, steered, np.where(np.isnan(before), kept, due))
+
+
+def _shared(
+    chunk: Recorded, sections: Sections, rated: Conditions, steered: Array, others: Array
+) -> Array:
     limits = rated.min_share, rated.max_share
-    moves = steered | _compromised(chunk) | (chunk.rounds == 0)[:, None]
-    share = np.where(moves, chunk.share, np.nan)
-    share = np.where(np.isnan(share), chunk.last_known("share that it holds", share), share)
-    found = np.where(steered, 0.0, np.nan_to_num(share).clip(*limits))
+    found = np.where(steered, 0.0, np.nan_to_num(others).clip(*limits))
     for inside in sections.each():
         nodes = sections.of_nodes(inside)
         rating_kw = nodes * chunk.setting.grid.rating_kw

@@ -57,7 +57,6 @@ OK: Final = 0
 DEGRADED: Final = 1
 JOINING: Final = 2
 SENSOR_FAULT: Final = 3
-DARK: Final = 4
 STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault", "dark")
 
 # A failure with one of these is booked like an excuse, and leaves its promise inconclusive.

@@ -16,8 +16,6 @@ from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.steering import Steering
 from gridsieve.judge.terms import (
     CALM,
-    DARK,
-    DARK_VOLTAGE,
     FAULTY,
     MEAN_VOLTAGE_LIMIT,
     NEAR_LIMIT,
@@ -28,7 +26,6 @@ from gridsieve.judge.terms import (
     SLOW_WAY,
     STATUS_NAMES,
     SUSPECT,
-    TIMELY,
     UNTOLD_LOAD,
     VERDICT_NAMES,
     Array,
@@ -259,7 +256,6 @@ class Agreement(Check):
         dead = chunk.sections.of_nodes(chunk.sections.dead)
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
         unwell = quiet & accompanied & ~dead & chunk.present & (chunk.status != OK)
-        unwell &= (chunk.status != DARK) | ~windows.lately(chunk.voltage < DARK_VOLTAGE, TIMELY)
         self.scorecard.sweep(chunk, "a connected node is ok", unwell, describe_status)
         if dead.any():
             dark = windows.streak(dead & (np.abs(chunk.voltage) < _DRAINED)) > PHYSICS
