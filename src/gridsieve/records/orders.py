@@ -20,6 +20,7 @@ class Stop(Struct, frozen=True, tag=True):
     end: End
     failure: str = ""
     failed_round: int = 0  # the first that the failure may have affected
+    reached: dict[int, int] = {}  # by island, as it was ordered. Those rounds may turn out void.
 
 
 class Entry(Protocol):

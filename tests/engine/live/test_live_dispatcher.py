@@ -40,7 +40,7 @@ def enter(seat, islands, order):
         each.desk._obey()
 
 
-@pytest.mark.parametrize(("round", "end"), [(5000, 5051), (5020, 5051), (1000, 1051), (7000, 7001)])
+@pytest.mark.parametrize(("round", "end"), [(5000, 5051), (4980, 5051), (1000, 1051), (7000, 7051)])
 def test_a_cell_stops_with_the_others_or_as_soon_as_it_can(fleet, round, end):
     first, second = fleet()
     first.run(0, 5000)
@@ -279,6 +279,15 @@ def test_but_not_that_of_an_owner_which_has_not_heard_it(fleet, monkeypatch):
     second.run(1, 200)
     monkeypatch.setattr(second.desk._book, "read", lambda _: None)
     assert first.desk.order_stop() == 951
+
+
+@pytest.mark.parametrize("asked", [0, 1])
+def test_a_cell_that_goes_back_after_a_stop_runs_as_far_as_that_said(fleet, asked):
+    hosts = fleet()
+    hosts[0].run(0, 100)
+    hosts[1].run(1, 2100).dispatcher.detach(2100)
+    end = hosts[asked].desk.order_stop()
+    assert hosts[0].run(1, 279, 280).clock.end == end == 2150
 
 
 def test_an_open_ended_run_names_no_last_round(fleet):

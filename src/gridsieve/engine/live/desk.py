@@ -138,7 +138,9 @@ class Desk:
 
     def order_stop(self) -> int:
         """Returns the first round that the furthest cell which has heard it will not run."""
-        stop = Stop(self._furthest(asking=True) + self._lead, "asked")
+        reached = {island: one.round for island, one in self._injector.hurry().items()}
+        furthest = max(reached.values()) if reached else self._furthest(asking=True)
+        stop = Stop(furthest + self._lead, "asked", reached=reached)
         try:
             self._enter_stop(secrets.token_hex(8), stop)
         except OSError as error:

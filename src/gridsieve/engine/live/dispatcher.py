@@ -193,10 +193,11 @@ class Dispatcher:
         return self._obeyed[island] > self._done[island]
 
     def _end(self, stop: Stop, now: int) -> int:
-        """A cell that is far behind does not catch up."""
+        """A cell that is far behind does not catch up. But one that has gone back since does."""
         if stop.failure:
             return now
-        end = stop.round if stop.round <= now + 3 * self._lead else now + self._lead
+        had = max(now, *(stop.reached.get(island, 0) for island in self.islands))
+        end = stop.round if stop.round <= had + 3 * self._lead else had + self._lead
         return min(max(end, now, self._least_end), self._rounds)
 
     def _move_end(self, clock: SharedClock) -> None:
