@@ -235,6 +235,20 @@ def test_an_event_has_run_in_the_last_round_before_a_takeover(tmp_path, do):
     assert not verdict.inconclusive and all(one.met for one in verdict.gate.expectations)
 
 
+@pytest.mark.parametrize(("until", "is_run"), [(350, True), (310, False)])
+def test_or_if_it_outlasts_the_turn_that_an_older_release_gave_its_node(tmp_path, until, is_run):
+    run = calm(tmp_path / "run", event(305, "cut", "i/0", until=until), expect={"held": ["range"]})
+    run.measure("restart", 300, 320, "i/0", detail="disk=keep")
+    assert all(one.met for one in take_over(run, (301, 301)).gate.expectations) == is_run
+
+
+@pytest.mark.parametrize(("back", "status"), [(300, 0), (301, 3)])
+def test_a_row_of_a_profile_needs_its_plant(tmp_path, back, status):
+    rows = {"rounds": [0, 300], "values": [1.0, 1.05]}
+    run = calm(tmp_path / "run", series=[{"drives": "factor", "nodes": ["i/0"], **rows}])
+    assert lose(run, "i", 290, back).exit_code == status
+
+
 @pytest.mark.parametrize(("breaks", "status"), [([], 3), ([["i", "safe"]], 1)])
 def test_a_majority_that_is_not_here_may_overrule_a_break_that_the_ledger_lacks(
     still, breaks, status

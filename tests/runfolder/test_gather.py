@@ -257,7 +257,7 @@ def test_gathering_that_fails_keeps_the_logs_and_can_be_repeated(tmp_path, monke
     assert records(own) == records(tmp_path / "plain")
 
 
-def test_a_store_comes_from_the_log_unless_a_disk_has_a_later_one(tmp_path):
+def test_a_store_comes_from_the_log_though_a_disk_has_a_later_one(tmp_path):
     segments = life(pair(), 0, range(75), end=None)
     with_stores(segments[-1], (0, 0, image(70)), (0, 1, image(70)))
     parts = [save(tmp_path / name, segments[:1]) for name in ("old", "new")]
@@ -267,7 +267,7 @@ def test_a_store_comes_from_the_log_unless_a_disk_has_a_later_one(tmp_path):
     for name, order in (("forth", parts), ("back", parts[::-1])):
         gathered(tmp_path / name, segments, *order)
         found = [store.read(tmp_path / name / "state" / node).setpoint for node in NODES]
-        assert found == [1.07, 1.08]
+        assert found == [1.07, 1.07]
 
 
 def test_injected_events_join_the_scenario_once_and_the_virtual_engine_runs_it(tmp_path):

@@ -26,10 +26,10 @@ _NEVER_RAN = "was not simulated, because of a measured fault"
 
 class _Outage(NamedTuple):
     rounds: range
-    is_start: bool  # of an epoch, whose processes take up all that is still in force
+    is_start: bool  # in 0.5.0, a node waited for its turn, and then took up all that was in force
 
     def took(self, start: int, until: int) -> bool:
-        """Whether an event or a profile's row that moves the grid was not run in full."""
+        """Whether an event was not run in full."""
         if self.is_start:
             return start in self.rounds and until <= self.rounds.stop
         return start in self.rounds or until in self.rounds
@@ -75,18 +75,15 @@ def unrun_events(setting: Setting) -> set[int]:
 def unrun_row(setting: Setting) -> int | None:
     """The first round in which a profile was to change while it had no plant."""
     outages = _outages(setting, setting.timeline.plantless)
-    return min((at for outage in outages for at in _first_changes(setting, outage)), default=None)
+    return min((at for one in outages for at in _first_changes(setting, one.rounds)), default=None)
 
 
-def _first_changes(setting: Setting, outage: _Outage) -> Iterator[int]:
-    """Of each profile that has one in these rounds, unless that row was run after them."""
+def _first_changes(setting: Setting, span: range) -> Iterator[int]:
+    """Of each profile that has one in these rounds."""
     for series in setting.case.settings.series:
         rounds, values = np.frombuffer(series.rounds, np.intc), np.frombuffer(series.values)
         changes = rounds[np.diff(values, prepend=np.nan) != 0]
-        later: list[int] = changes[changes >= outage.rounds.start][:2].tolist()
-        start, until, *_ = *later, NEVER, NEVER
-        if start in outage.rounds and outage.took(start, until):
-            yield start
+        yield from changes[(changes >= span.start) & (changes < span.stop)][:1].tolist()
 
 
 def problems(setting: Setting, liars: Collection[Liar]) -> list[str]:

@@ -171,6 +171,9 @@ def test_in_strict_time_the_events_of_a_lost_helper_run_as_planned(part, write):
     first.ends(0)
     hits = (row for row in first.rows("events") if row["do"] != "pause")  # a signal may be late
     assert {(row["round"], row["until"]) for row in hits} == {(BRIEF["at"], BRIEF["until"])}
+    (pause,) = first.rows("events", do="pause")
+    assert BRIEF["at"] <= pause["round"] < BRIEF["until"] <= pause["until"]
+    assert first.rounds_of("isle-0/4").isdisjoint(range(pause["round"] + 1, BRIEF["until"]))
 
 
 @pytest.mark.serial

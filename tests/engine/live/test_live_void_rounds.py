@@ -42,8 +42,9 @@ def test_the_events_of_void_rounds_run_again_as_planned(start, write, patched, i
     first = run.manifest["cells"][0]["epochs"][-1]["first_round"]
     during = set(range(AT + 2, UNTIL))
     assert 0 < first < 115 and run.rounds_of("isle-0/1") == {*range(400)}
-    hits = (row for row in run.rows("events") if row["do"] != "crash")  # a start takes its time
-    assert {(row["round"], row["until"]) for row in hits} == {(AT, UNTIL)}
+    for row in run.rows("events"):
+        starting = range(4) if row["do"] == "crash" else [0]
+        assert row["round"] == AT and row["until"] - UNTIL in starting
     assert {subject for _, subject in run.isolations()} == {"isle-0/0"}
     assert not during & run.rounds_of("isle-1/1") and 399 in run.rounds_of("isle-1/1")
     for node, most in ("isle-2/2", 0.0), ("isle-3/0", 0.1):
