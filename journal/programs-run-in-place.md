@@ -17,7 +17,7 @@ This was the third design for users' files, and each had leaked where it guessed
 An argument may be a table or a log, and a write in place does not show who made it. But a changed file misleads a run only if it is read. Linux's default `relatime` records the first read after each write, so that is one `stat`. gridsieve's own looks use `O_NOATIME`.
 The check is made when a program is ready, and at the run's end. It also covers a file that Python read from the copy and native code from the original, which 0.5.0 passed over.
 
-A file is known to be a program's output if it changes while the program starts or exits, or is open only for writing. A resume and the other hosts then do not compare it.
+A file is known to be a program's output if it changes between the program's start and its first answer, or while it exits, or is open only for writing. A resume and the other hosts then do not compare it.
 
 ## A solver's answer
 

@@ -315,6 +315,15 @@ def test_what_a_program_writes_lands_as_it_would_without_gridsieve(shell):
     assert (shell.folder / "made").is_dir() and not (shell.folder / "lock").exists()
 
 
+def test_a_log_that_it_opens_in_each_round_bars_no_resume_of_a_sweep(shell):
+    (shell.folder / "log").write_text("earlier\n")
+    script = "read _; echo ready; while read n _ now _; do echo $n >>$0; echo $n $now; done"
+    given = f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(script)},'log']}}]"
+    for seeds in 1, 2:
+        shell(*SWEEP, "--set", given, "--seeds", seeds)
+    assert len((shell.folder / "log").read_text().split()) == 1 + 2 * 40
+
+
 def test_what_an_edited_program_writes_beside_its_copy_is_kept_and_named(shell, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(shell.folder))
     given = *program(shell, ["./fw/main.py"]), "--set", 'files=["data"]'

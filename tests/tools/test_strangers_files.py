@@ -392,7 +392,6 @@ def test_segments_that_a_ledger_only_claims_take_no_memory(shell):
     assert status == 3 and "not all logs could be fetched" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right checksum is believed")
 def test_a_forged_order_is_named_without_a_traceback(shell):
     event = {"at": 5, "do": "no such kind", "nodes": ["b/2"]}
     payload = msgspec.msgpack.encode({"type": "Injected", "event": event})

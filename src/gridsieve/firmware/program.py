@@ -328,6 +328,12 @@ class ProgramProcess:
         return self._exchange(own.round, numbers, neighbors)
 
     def _exchange(self, round: int, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
+        if self._round >= 0 or round < 0:
+            return self._converse(round, numbers, neighbors)
+        with programs.writing(self.pipes.program.command):  # it may open its log only now
+            return self._converse(round, numbers, neighbors)
+
+    def _converse(self, round: int, numbers: list[object], neighbors: int) -> ProgramAnswer:
         self._round = round
         try:
             self.pipes.send(_encode(numbers)[1:-1].replace(b",", b" "))

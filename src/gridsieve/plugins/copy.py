@@ -58,6 +58,7 @@ class Copy:
         self.is_whole = False  # it was made elsewhere, and has all that its scenario names
         self.is_away = False  # this machine lacks the originals, so code works in the mirror
         self.outputs: Path | None = None  # gets each output's path, for a host that rejoins
+        self.replayed: tuple[str, ...] = ()  # a run folder, whose records are no data of the code
         self.mirror = root / "mirror"
         for part in ("entries", "contents", "served", "written", "emptied"):
             (root / part).mkdir()
@@ -257,7 +258,7 @@ class Copy:
     def _may_be_data(self, path: str) -> bool:
         """What is newer than the copy may be anybody's output. A hidden folder is for caches."""
         is_written = self._has_mark("written", os.path.realpath(path))
-        if is_written or named.is_hidden(self._located(path)[1]):
+        if is_written or named.is_hidden(self._located(path)[1]) or path.startswith(self.replayed):
             return False
         try:
             found = os.stat(path)

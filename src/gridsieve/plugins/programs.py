@@ -1,7 +1,7 @@
 """A program runs in its real place, so all that it writes lands where it should."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from gridsieve.plugins import mirror, named, originals, view
@@ -20,7 +20,7 @@ def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
     in_place = [entry for entry in map(copy.entry, named.paths_in(command)) if entry]
     for entry in filter(None, map(copy.entry, named.paths_in(words))):
         copy.note_served(entry)
-    with writing(words):
+    with writing(words, {one.path for one in copy.entries() if one.is_of_a_program} - {*words}):
         yield command
         for path in (path for pid in pids for path in kernel.files_being_written(pid)):
             copy.note_output(path)
@@ -31,11 +31,11 @@ def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
 
 
 @contextmanager
-def writing(words: list[str]) -> Iterator[None]:
-    """Programs start or exit in this block. An argument or module that changes in it is output."""
-    paths, entries = named.paths_in(words), view.current.copy.entries() if view.current else []
-    own = (e for e in entries if (e.role is Role.NAMED if e.path in paths else e.is_of_a_program))
-    stamps = {entry.path: originals.stamp(entry.path) for entry in own}
+def writing(words: list[str], modules: Iterable[str] = ()) -> Iterator[None]:
+    """Programs begin or exit in this block. An argument or module that changes in it is output."""
+    given = map(view.current.copy.entry, named.paths_in(words)) if view.current else ()
+    own = *modules, *(entry.path for entry in given if entry and entry.role is Role.NAMED)
+    stamps = {path: originals.stamp(path) for path in own}
     yield
     for path, stamp in stamps.items():
         if view.current and originals.stamp(path) != stamp:

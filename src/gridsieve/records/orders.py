@@ -6,6 +6,7 @@ from typing import Literal, Protocol
 from msgspec import DecodeError, Struct, msgpack
 
 from gridsieve.errors import SimulatorError
+from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event
 
 End = Literal["finished", "interrupted", "asked"]
@@ -33,7 +34,10 @@ _DECODER: msgpack.Decoder[Injected | Stop] = msgpack.Decoder(Injected | Stop)
 
 def of(entry: Entry) -> Injected | Stop:
     try:
-        return _DECODER.decode(entry.payload)
+        order = _DECODER.decode(entry.payload)
+        if isinstance(order, Injected) and order.event.do not in KINDS:
+            raise DecodeError("its event is of no known kind")
+        return order
     except DecodeError as error:
         raise SimulatorError(f"an order in the ledger cannot be read: {error}") from None
 

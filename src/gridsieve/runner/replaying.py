@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -78,7 +79,9 @@ def using_code(
     replaced = [*([] if policy is None else [given.control.policy]), *trust.names_of_code(given)]
     trust.require(folder, scenario, trust_code, replaced)
     read = original.info.mark.files if original.info.mark else {}
-    with trust.stored(folder, trust_code, given, read), plugins.fixed(scenario):
+    with trust.stored(folder, trust_code, given, read), plugins.fixed(scenario) as copy:
+        if copy:
+            copy.replayed = (os.path.join(os.path.abspath(original.folder), ""),)
         precheck(scenario, str(folder), plug_ins=True)
         if replaced:  # `stealth` goes as far as the new code lets it, as in a new run
             scenario = recording.rehearsed(scenario, "live", None)
