@@ -80,8 +80,7 @@ def findings(seed: int, folder: Path) -> list[str]:
         if verdict.harm.voltage_min < 0.1 and verdict.promises["safe"] != "broken":
             found.append("a blackout is held")
         if not built.islands[0].relay_count:
-            # It knows no stir of ramps, and so counts other rounds as judged.
-            wrong = [one for one in check(out, must_hold=False) if "says judged" not in one]
+            wrong = check(out, must_hold=False)
             found += ["read twice", "the checkers differ"] if wrong else ["read twice"]
     sound, faulty = verdicts
     if sound.promises["agreement"] == "broken":

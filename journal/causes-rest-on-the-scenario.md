@@ -20,5 +20,5 @@ The sound genset is pushed down only by a step in the scenario, less what the se
 ## Left
 
 - A full battery, and a reserve that `min_soc` or `share_by_charge` holds back, still count as the plant has recorded them. So does a load that a relay has shed.
-- The second checker reads no relays, and knows no stir of ramps. So it checks no trip's cause.
+- The second checker reads no relays, so it checks no trip's cause.
 - A trip that takes both a step and a liar still has the cause `step`.

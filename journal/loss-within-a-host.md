@@ -64,4 +64,6 @@ On the ring, silences now cover 97% of the rounds at a loss of 25%, and none at 
 
 A model that reviewed this found that the sum between hosts was full again after each loss within a silence, as the holes so far were kept as one row. So a silence hardly ended. On the model of one link, 100 rounds at a loss of 40% were followed by 4,800 at 10%, and the silence took 498 rounds in the median of 20 seeds. At 15% it took 2,957. The holes are now joined only where the sum is full, which gives 162 and 242.
 
+A bound of a quarter was tried on a model of one link, over 100,000 datagrams. At a loss of 20% it cut the silences from 63% of the rounds to 6%, but at 25% from 99% to 65%, where a link no longer connects. That trades one false verdict for another, so it is not in.
+
 **Left:** a real loss of up to a fifth is no fault, even where it comes on top of the scenario's own.

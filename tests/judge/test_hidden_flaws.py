@@ -185,3 +185,8 @@ def test_and_so_it_is_beside_the_allowance(tmp_path, flaw):
 @pytest.mark.parametrize("flaw", STILL_HIDDEN)
 def test_or_else_the_verdict_shows_what_it_allowed(tmp_path, flaw):
     assert STILL_HIDDEN[flaw](flaw(tmp_path / "run", True).judge())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reported ones are judged")
+def test_estimates_that_are_sent_must_agree_too(tmp_path):
+    assert twitches(tmp_path / "run", True).judge().promises["agreement"] == "broken"

@@ -120,9 +120,12 @@ class Grid:
         by_charge = (stated("capacity_kwh", 0) > 0) & spec.get("share_by_charge", False)
         self.holds_back = ((stated("standby", False) + stated("min_soc", 0) > 0) | by_charge)[:n]
         self.shed_below, self.shed = stated("shed_below", -np.inf), np.zeros(self.load.shape, bool)
+        self._stated_ceiling = self.ceiling.copy()
+        equipped = self.holds_back | self.tracks | (stated("capacity_kwh", 0)[:n] > 0)
+        self._only_ramps = (stated("ramp_kw_per_s", 0)[:n] > 0) & ~equipped
         self.stated_load, self._stated = self.load, self.moving
         self._find_sections()
-        self._stated_ceiling, seconds = self.ceiling.copy(), folder.scenario["round_ms"] / 1000
+        seconds = folder.scenario["round_ms"] / 1000
         own = [one for one in folder.scenario.get("series", []) if {*one["nodes"]} & {*names}]
         seconds *= max((one.get("compress", 1) for one in own), default=1)
         self.ramp = stated("ramp_kw_per_s", np.inf)[:n] * seconds / self.rating.clip(1e-9)
@@ -204,9 +207,15 @@ class Grid:
         return self.parts[0] / np.maximum(voltage, 1e-9) + self.parts[1] + self.parts[2] * voltage
 
     @property
+    def rated(self) -> np.ndarray:
+        """The floors and ceilings within the rating, without a genset's ramp."""
+        ceiling = np.where(self._only_ramps, self._stated_ceiling, self.ceiling)
+        return np.clip([self.floor, ceiling], -1, 1)
+
+    @property
     def moving(self) -> np.ndarray:
         """Loads, and limits within the rating, over the smallest rating."""
-        limits = np.clip([self.floor, self.ceiling], -1, 1) * self.rating
+        limits = self.rated * self.rating
         return np.c_[self.load, *limits] / self.rating[self.converts].min()
 
     def felt(self, share: np.ndarray) -> np.ndarray:
@@ -232,9 +241,22 @@ class Grid:
         beyond = now - now.clip(window(before).min().to_numpy(), window(before).max().to_numpy())
         answers = (left_alone & (widest(self._stated) <= 0.01))[:, None]
         answers = answers & (abs(now - self._stated) > 1e-9).any(axis=0)
-        moves = window(np.where(answers, beyond, now - before).cumsum(axis=0))
+        moves = np.where(answers, beyond, now - before)
+        moves[:, -len(self.rating) :] += self._lasting_ramps(
+            left_alone & (widest(self._stated) <= 0.01)
+        )
+        moves = window(moves.cumsum(axis=0))
         self.swings = (moves.max() - moves.min()).to_numpy().round(12)
         self.stir = self.swings.max(axis=1)
+
+    def _lasting_ramps(self, calm: np.ndarray) -> np.ndarray:
+        """A ramp that lasts over 20 rounds stirs, unless it began in a calm island."""
+        held, rises = self._only_ramps & (self.ceiling < self._stated_ceiling), 0 * self.ceiling
+        for node in np.flatnonzero(held.any(axis=0)):
+            edges = np.flatnonzero(np.diff(held[:, node], prepend=False, append=False))
+            for a, b in edges.reshape(-1, 2):
+                rises[a + 20 : b, node] = self.ramp[node] * self.rating[node] * (not calm[a])
+        return rises / self.rating[self.converts].min()
 
     @cached_property
     def bearable(self) -> np.ndarray:
@@ -242,7 +264,7 @@ class Grid:
 
     def bears(self, load: np.ndarray) -> np.ndarray:
         """Whether the total load is within 0.9 of what the converters can give or take."""
-        take, give = np.clip([self.floor, self.ceiling], -1, 1) @ self.rating
+        take, give = self.rated @ self.rating
         total = load.sum(axis=1)
         return (total <= 0.9 * give + 1e-9) & (total >= 0.9 * take - 1e-9)
 

@@ -11,6 +11,7 @@ from gridsieve.engine.live.processes.spool import Ring, Spool
 from gridsieve.engine.node.receipts import Receipts
 from gridsieve.engine.node.taping import NodeTape
 from gridsieve.records.opcodes import OLD_SAMPLE
+from gridsieve.runfolder.losses import Losses
 from gridsieve.system.spans import Spans
 
 FAULT = range(100, 200)
@@ -87,6 +88,17 @@ def test_loss_and_delay_have_the_bounds_that_they_have_between_hosts(world, span
 )
 def test_nothing_that_a_controller_can_do_passes_for_that(world):
     assert silences(**world) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound is that very share")
+def test_a_random_loss_of_a_fifth_is_mostly_no_silence():
+    draw, losses, silent = random.Random(1), Losses(), 0
+    for round in range(20_000):
+        if draw.random() < 0.2:
+            silent += losses.lose(round)
+        else:
+            losses.arrive(1)
+    assert silent < 400  # a tenth of the losses
 
 
 def test_links_at_rest_cost_a_look_at_the_socket_only_now_and_then():
