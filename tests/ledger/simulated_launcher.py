@@ -6,6 +6,7 @@ An island's state is the tuple of its steps: ``(round, writer)`` or ``(order's i
 import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec import msgpack
 from virtual_time import now
@@ -27,12 +28,15 @@ def orders_of(steps):
 
 
 async def join(member, start, settings):
+    for step in partial(member.begin, start), member.prove, member.enroll:
+        await _insist(step, settings)
+
+
+async def _insist(step, settings):
     deadline = now() + settings.wait_s
     while True:
         try:
-            await member.begin(start)
-            await member.prove()
-            return await member.enroll()
+            return await step()
         except OSError as error:
             if now() > deadline:
                 raise SimulatorError(f"the run's store cannot be used: {error}") from error

@@ -187,5 +187,8 @@ class Observed(Store):
     def write_off_keepers(self, log):
         return self._store.write_off_keepers(log)
 
+    def would_refuse(self, voters):
+        return self._store.would_refuse(voters)
+
     async def first_voters(self):
         return await self._store.first_voters()

@@ -349,6 +349,23 @@ def test_two_neighbors_of_five_may_come_back_on_copies_of_their_disks():
     assert not any(isinstance(entry, Strand) for entry in virtual_time.run(move()))
 
 
+@pytest.mark.parametrize("count", [3, 5])
+def test_all_hosts_may_come_back_on_copies_and_join_one_after_another(count):
+    async def prove(member):
+        await asyncio.sleep(1.5 * int(member.me.host[-1]))
+
+    async def move():
+        async with fleets.fleet("one", count) as world:
+            await asyncio.sleep(2.0)
+            with mock.patch.object(Member, "prove", prove):
+                for host, process in list(world.processes.items()):
+                    world.disks[host].copy, world.disks[host].line = "another", ""
+                    world.kill(process, 0.0)
+                return await fleets.all_run(world) < world.wait_s
+
+    assert virtual_time.run(move())
+
+
 def test_a_replacement_copies_a_long_log_with_few_requests():
     async def requests():
         async with fleets.fleet("one", 3) as world:

@@ -8,15 +8,16 @@ import sqlite3
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
+from typing import Self
 from zlib import crc32
 
 from msgspec import msgpack
 
 from gridsieve.ledger.registers import Register
-from gridsieve.ledger.store import Name, Rotten
+from gridsieve.ledger.store import Name, Rotten, Voter
 from gridsieve.system import folders
 
 # With the exclusive lock, a second start on this disk is refused, and no memory is shared, which a
@@ -36,6 +37,10 @@ _FS_IOC_GETVERSION = 0x80087601
 _COUNT = 12  # digits, with which a token begins
 
 Change = Callable[[Register], Register]
+
+
+class _Torn(OSError):
+    pass
 
 
 class _Witness:
@@ -79,7 +84,7 @@ class SqliteDisk:
     The changes that wait are written and synced together.
     """
 
-    def __init__(self, path: Path, *, read_only: bool = False) -> None:
+    def __init__(self, path: Path, *, read_only: bool = False, id: str = "") -> None:
         self._path, self._is_closed = path, False
         self._witness: _Witness | None = None
         self._thread = ThreadPoolExecutor(1, "registers")
@@ -87,15 +92,18 @@ class SqliteDisk:
         self.copy = ""  # see ``Voter``
         if not read_only:
             folders.make(path.parent)
-        with self._failing():
+        with self._failing(), ExitStack() as exits:
             uri = path.absolute().as_uri() + (_read_only(path) if read_only else "")
             self._database = sqlite3.connect(
                 uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
             )
+            exits.callback(self.close)
             self._database.executescript(_OPEN)
             if not read_only:
                 self._database.executescript(_SET_UP)
-                self._database.execute("INSERT OR IGNORE INTO identity VALUES (0, ?)", (_new_id(),))
+                self._database.execute(
+                    "INSERT OR IGNORE INTO identity VALUES (0, ?)", (id or _new_id(),)
+                )
                 folders.sync_path(path.parent)
             self.id = self._identity()
             if not read_only:
@@ -105,7 +113,28 @@ class SqliteDisk:
                 self._writes = int((tokens[0] or "0")[:_COUNT], 16)
                 self.copy = self._which_copy(self._witness.saw_later_write)
                 self._write()
+            exits.pop_all()
         self.line = self._witness.line if self._witness else ""
+
+    @classmethod
+    def reopen(cls, path: Path, last: Voter | None) -> Self:
+        """``last`` is this host's latest start that its folder knows of.
+
+        A backup that was read while the host ran may be torn. It is set aside, and what takes its
+        place counts as a copy that has forgotten everything.
+        """
+        if last is None or not path.exists():
+            return cls(path)
+        with suppress(_Torn), ExitStack() as exits:
+            disk = exits.enter_context(closing(cls(path, id=last.disk)))
+            if disk.copy == last.copy or disk._is_sound():
+                exits.pop_all()
+                return disk
+        aside = f"{path.name}.torn-{_new_id()}"
+        for ending in "-wal", "":
+            with suppress(FileNotFoundError):
+                path.with_name(path.name + ending).rename(path.with_name(aside + ending))
+        return cls(path, id=last.disk)
 
     async def update(self, run: str, name: Name, change: Change) -> Register:
         if self._is_closed:  # a read may still be under way as its host leaves
@@ -121,6 +150,10 @@ class SqliteDisk:
         self._database.close()
         if self._witness is not None:
             self._witness.close(forget=for_good)
+
+    def _is_sound(self) -> bool:
+        with self._failing():
+            return self._database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
 
     def _identity(self) -> str:
         """A stranger's view or computed column could take any time and memory."""
@@ -190,7 +223,9 @@ class SqliteDisk:
         try:
             yield
         except (sqlite3.Error, ValueError) as error:
-            raise OSError(errno.EIO, str(error), str(self._path)) from None
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            kind = _Torn if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB) else OSError
+            raise kind(errno.EIO, str(error), str(self._path)) from None
 
 
 def _read_only(path: Path) -> str:

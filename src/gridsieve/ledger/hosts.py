@@ -150,6 +150,11 @@ class HostsStore(Store):
         self._written_off.add(log)
         return is_new
 
+    def would_refuse(self, voters: list[Voter]) -> bool:
+        heard = {host: voter for host, (voter, _) in self._heard.items()}
+        on_any = [voter.on_any_copy() for voter in voters]
+        return is_quorum(on_any, heard) and not is_quorum(voters, heard)
+
     async def copy(self, first: Name, count: int) -> int:
         """From this disk, if that has them. Else from the first host that has the first."""
         run, bulk = self._run(first), Read(self._run(first), first, count - 1)

@@ -140,6 +140,7 @@ class Member:
             if ledger.verdict is not None or self.id in ledger.writers:
                 return None
             keepers = ledger.keepers(me.host, [me]) if ledger.voters[-1] else []
+            keepers = [one.on_any_copy() for one in keepers]  # as after a backup is put back
             return Join(self.id, me, own.capacity, keepers, own.index, own.name)
 
         await self._append(next_entry)
@@ -372,7 +373,8 @@ class Member:
             return None
         if ledger.voters[-1]:
             wanted = ledger.wanted_voters()
-            if wanted != ledger.voters[-1] and self.me in wanted:
+            is_due = wanted != ledger.voters[-1] and self.me in wanted
+            if is_due and not self._store.would_refuse(wanted):
                 return ChangeVoters(author, wanted)
         self._has_company = self._has_company or self._have_all_come()
         if ledger.vacant:

@@ -89,6 +89,9 @@ class Voter(Struct, frozen=True, array_like=True):
         ""  # it changes if the disk's files are put back from a backup, as far as that shows
     )
 
+    def on_any_copy(self) -> "Voter":
+        return Voter(self.host, self.disk, self.start, self.line)
+
     def remembers(self, earlier: "Voter") -> bool:
         """Whether it surely has every vote that the other has given."""
         same_line = (self.line or self.start) == (earlier.line or earlier.start)
@@ -147,6 +150,10 @@ class Store(ABC):
 
     def write_off_keepers(self, log: str) -> bool:
         """Stop waiting for the disks that it had. False if that changes nothing."""
+        return False
+
+    def would_refuse(self, voters: list[Voter]) -> bool:
+        """Whether too many of these have since been put back from backups, to decide anything."""
         return False
 
     async def first_voters(self) -> list[Voter]:

@@ -104,7 +104,9 @@ class Mirror(Store):
         return await self._inner.length(series, known)
 
     async def listed(self, series: str, known: int) -> int:
-        return await self._inner.listed(series, known) if self._inner else 0
+        """What this folder has was confirmed, whatever the store shows."""
+        own = 0 if series == LEDGER else await self._do(self._length, series)
+        return max(own, await self._inner.listed(series, known)) if self._inner else own
 
     async def logs(self) -> set[str]:
         return (
@@ -147,6 +149,9 @@ class Mirror(Store):
 
     def write_off_keepers(self, log: str) -> bool:
         return self._inner is not None and self._inner.write_off_keepers(log)
+
+    def would_refuse(self, voters: list[Voter]) -> bool:
+        return self._inner is not None and self._inner.would_refuse(voters)
 
     async def first_voters(self) -> list[Voter]:
         return await self._inner.first_voters() if self._inner else []

@@ -487,6 +487,25 @@ def test_but_not_for_a_third_copy(disks, monkeypatch):
     assert seats[3].leave(4.0) and not seats[3].is_needed
 
 
+def test_backups_whose_votes_are_torn_go_on_from_their_ledgers_and_logs(disks, tmp_path):
+    seats = disks.begin()
+    for seat in seats:
+        for rounds in range(4):
+            seat.cut(b"", [Report(island, 0, rounds, 0, True) for island in seat.duties()])
+            wait_for(lambda seat=seat: seat.confirmed == seat.count)
+    for seat in seats:
+        disks.close(seat)
+    backups = [shutil.copytree(one.folder, tmp_path / f"backup-{one.index}") for one in seats]
+    for first, backup in zip(
+        (0, 4096, 4 * 4096), backups, strict=True
+    ):  # of the pages that are lost
+        path = backup / "records/registers.db"
+        path.write_bytes(path.read_bytes()[:first].ljust(path.stat().st_size, b"x"))
+    for again in disks.join(*(disks.seat(at, folder=one) for at, one in enumerate(backups))):
+        assert {duty.base.rounds.stop for duty in wait_for(again.duties).values()} == {3}
+    assert all(any(one.glob("records/registers.db.torn-*")) for one in backups)
+
+
 def test_a_host_that_rejoins_by_its_first_command_finds_anothers_replacement(disks):
     _, second, third = disks.begin()
     disks.close(second)

@@ -17,10 +17,10 @@ from gridsieve.ledger.detached import detached
 from gridsieve.ledger.entries import Start
 from gridsieve.ledger.member import Member
 from gridsieve.ledger.proof import read, read_all
-from gridsieve.ledger.store import NoMajority
+from gridsieve.ledger.store import OWN_FOLDER, SHARED, NoMajority, Voter
 from gridsieve.ledger.transport import Call
 from gridsieve.records.log import run_id
-from gridsieve.records.mirror import Mirror
+from gridsieve.records.mirror import Mirror, read_ledger
 from gridsieve.system.channel import WrongSecret
 
 ROLL = "roll"
@@ -93,6 +93,8 @@ class Joining:
         await read(self.store, member.ledger)
         if not member.ledger.entries:
             await read_all(self.store, member.ledger)
+            if self._has_voted_in_it(member.me):  # all hosts' votes were torn in a backup
+                await self.store.mend(member.ledger)
         if member.ledger.entries:
             return
         if self.remembered is not None:
@@ -122,6 +124,13 @@ class Joining:
         }
         self._is_in_it = True
         await member.begin(start(self.own | more))
+
+    def _has_voted_in_it(self, me: Voter) -> bool:
+        """Whether this disk was one of those that kept the run in its folder."""
+        if self.remembered is None or me.disk in (OWN_FOLDER, SHARED):
+            return False
+        writers = read_ledger(self.remembered).writers.values()
+        return any(one.join.voter.disk == me.disk for one in writers)
 
     async def _prove(self, member: Member) -> None:
         if member.ledger.verdict is None:

@@ -1,5 +1,6 @@
 """Which store a run has: the one of ``--store``, the hosts' own disks, or the run folder."""
 
+import asyncio
 import os
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -16,7 +17,7 @@ from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Spool
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import OWN_FOLDER, SHARED, Name, Store, Voter
-from gridsieve.records.mirror import Mirror
+from gridsieve.records.mirror import Mirror, read_ledger
 
 
 class Opened(NamedTuple):
@@ -74,7 +75,10 @@ async def open_store(
         own = _OwnStore(folder)
         return Opened(own, own, me, str(folder))
 
-    disk = SqliteDisk(folder / REGISTERS)
+    starts = [one.join.voter for one in read_ledger(folder).writers.values() if one.host == me.host]
+    disk = await asyncio.to_thread(
+        SqliteDisk.reopen, folder / REGISTERS, next(reversed(starts), None)
+    )
     exits.callback(lambda: disk.close(for_good=ledger.verdict is not None or not ledger.entries))
     contacts.handlers |= Holdings(folder, disk).handlers()
     me = Voter(me.host, disk.id, me.start, disk.line, disk.copy)
