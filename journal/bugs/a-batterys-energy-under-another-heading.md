@@ -6,6 +6,8 @@ A model that tested users' tables found it. With `Usable capacity (kWh)`, `Batte
 
 **Fix.** The usual names of a battery's size are read. Any other unread energy or state of charge is refused by name, and so is a storage without energy. `max_hours` is not read, as it needs a power to become an energy.
 
+A second model found more headings that passed, such as `Battery SoC (%)` and `kWhrated`, and that my first rule refused a plain bus in any table with `soc_percent`. Only a converter in a further table counts as a storage now.
+
 **Cost.** A table with, say, a yearly consumption in kWh now needs that heading under `ignore`.
 
 **Tests.** `tests/scenario/test_nothing_dropped.py`.

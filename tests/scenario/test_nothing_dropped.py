@@ -81,6 +81,12 @@ def test_a_storage_without_energy_is_refused(site, headings, cells):
     assert built.islands[0].buses[2].rating_kw == 40
 
 
+def test_a_list_of_all_buses_is_no_table_of_storage(site):
+    rows = "name,rating_kw,capacity_kwh,soc_percent\nbat,90,50,60\nshop,,,\nmill,40,,"
+    buses = site.build({"buses.csv": rows}).islands[0].buses
+    assert [bus.initial_soc for bus in buses] == [0.6, None, None]
+
+
 @pytest.mark.parametrize(
     "headings, closed, cells",
     [

@@ -71,7 +71,8 @@ class GridFiles:
             for place, part in found:
                 name = spelled(part["name"])
                 loose.append((place, name, part.pop(_LOOSE)))
-                if sheet.needs_energy and "capacity_kwh" not in part:
+                is_storage = number and sheet.needs_energy and "rating_kw" in part
+                if is_storage and "capacity_kwh" not in part:
                     if "capacity_kwh" in sheet.columns:
                         raise place.error(_ENDLESS)
                     storage.append((place, name))
