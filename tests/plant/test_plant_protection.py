@@ -188,8 +188,7 @@ def test_a_genset_rises_at_its_ramp_and_falls_at_once(tmp_path, dynamics):
     done = run(site(*steps, a={"ramp_kw_per_s": 5}, load_kw=20, **tables), tmp_path)
     rows = done.frame("plant").query("node == 'i/a'").set_index("round")
     share, power = rows["share"], rows["share"] * rows["voltage"]
-    lag = 1e-4 if dynamics else 1e-5  # of the current loop, as the voltage moves
-    assert power.diff().max() == pytest.approx(0.001, abs=lag)
+    assert power.diff().max() == pytest.approx(0.001, abs=1e-5)
     assert power[550] - power[249] == pytest.approx(0.3, abs=0.005)
     assert share[940] == pytest.approx(0.555, abs=0.01) and share[960] < 0.2
     (island,) = done.verdict.islands
@@ -204,6 +203,12 @@ def test_gensets_that_a_drop_of_load_unloads_can_still_carry_the_rest(tmp_path, 
     built = site(load(250, "x", 0.5), each={"ramp_kw_per_s": kw_per_s}, load_kw=90, **tables)
     verdict = run(built, tmp_path).verdict
     assert verdict.harm.voltage_min > 0.97 and verdict.status == "held"
+
+
+def test_gensets_with_dynamics_are_at_the_limit_that_they_flag(tmp_path):
+    tables = {"converters": {"dynamics": True}, "rounds": 300}
+    built = site(load(250, "x", 1.06), each={"ramp_kw_per_s": 25}, load_kw=90, **tables)
+    assert run(built, tmp_path).verdict.promises["range"] == "held"
 
 
 def test_gensets_carry_a_steady_power_while_the_voltage_falls():

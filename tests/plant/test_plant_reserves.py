@@ -229,6 +229,15 @@ def test_sharing_by_charge_needs_a_battery():
         gridsieve.build({"island": [{"controllers": 3, "share_by_charge": True}]})
 
 
+def test_a_ramp_beside_profiles_of_two_paces_is_refused(tmp_path):
+    rows = {"drives": "max_kw", "rounds": [0, 100], "values": [50, 40]}
+    series = [
+        rows | {"nodes": [f"i/{bus}"], "compress": pace} for bus, pace in (("b", 9), ("c", 8))
+    ]
+    with pytest.raises(InputError, match="ramps of island 'i' count in its profiles' time"):
+        run(site(a={"ramp_kw_per_s": 1}, series=series), tmp_path)
+
+
 def test_a_gensets_ramp_costs_the_batteries_the_same_at_any_compress(tmp_path):
     """By hand, it takes up 10 kW in 2,000 s, and the backup gives 2.8 kWh meanwhile."""
     given = []

@@ -9,7 +9,7 @@ from gridsieve.errors import InputError
 from gridsieve.plant.circuit import BROWNOUT, CURTAIL, Circuit
 from gridsieve.plant.draws import true_ohms
 from gridsieve.plant.transient import longest_step_s
-from gridsieve.scenario import dynamics, limits
+from gridsieve.scenario import dynamics, equipment, limits
 from gridsieve.scenario.breakers import joined_buses
 from gridsieve.scenario.protection import relays
 from gridsieve.scenario.schedule import Schedule
@@ -105,6 +105,7 @@ def precheck(scenario: Scenario, since: int = 0) -> None:
         island = part.islands[0]
         schedule = Schedule(part, island)
         _check_sizes(island)
+        equipment.check_ramps(part, island)
         circuit = Circuit(island, true_ohms(part, island), schedule)
         if (
             island.dynamics

@@ -78,7 +78,10 @@ class Line:
 
 @final
 class Converter:
-    """A stage ends with ``share = offset - slope * voltage``. PV with MPPT has no loops."""
+    """A stage ends with ``share = offset - slope * voltage``. PV with MPPT has no loops.
+
+    At a limit of power, its current loop moves the power. A current would trail the voltage.
+    """
 
     def __init__(self, rating: float, droop: float, gain: float) -> None:
         self.share = self.least = self.most = self.reference = 0.0
@@ -88,6 +91,8 @@ class Converter:
         self._gain = gain
         self._setpoint = self._floor = self._ceiling = self._most_power = self._tracking = 0.0
         self._integral = self._filtered = 0.0
+        self._power = self._from_power = 0.0
+        self._at_power = False  # that limit held it when the stage was last linearized
         self._kept_integral = self._kept_filtered = 0.0  # between two rounds
         self._from_share = self._from_integral = self._from_filtered = 0.0
         self._offset = self._slope = self._scale = 0.0
@@ -113,7 +118,7 @@ class Converter:
         self.share, self.reference = circuit.share[at], circuit.reference[at]
         self._integral, self._filtered = self._kept_integral, self._kept_filtered
         self._floor, self._ceiling = circuit.floor[at], circuit.ceiling[at]
-        self._most_power = circuit.most_power[at]
+        self._most_power, self._power = circuit.most_power[at], self.share * circuit.voltage[at]
         self._setpoint, self._tracking = setpoint, circuit.tracking[at]
 
     def give(self, circuit: Circuit, at: i64) -> None:
@@ -126,13 +131,25 @@ class Converter:
         if self._tracking:
             self._slope = tracked(self._ceiling, self._tracking, voltage)[1]
             return self._rating * self._slope
+        self._at_power = self._is_at_power(voltage)
+        if self._at_power:
+            self._slope = max(self._power, 0.0) / (voltage * voltage)
+            return self._rating * self._slope
         gain = 0.0 if self.limited else self._gain * (1.0 + self._integrating)
         following, droop = self._following, self._droop * self._passed
         self._scale = 1.0 / (1.0 + following * (1.0 + gain * droop))
         self._slope = following * gain * self._scale
         return self._rating * self._slope
 
+    def _is_at_power(self, voltage: float) -> bool:
+        return self.limited > 0 and voltage > 0.0 and self._ceiling * voltage > self._most_power
+
+    def _share_at_power(self, voltage: float) -> float:
+        power = (self._from_power + self._following * self._most_power) / (1.0 + self._following)
+        return power / max(voltage, self._most_power / self._ceiling)
+
     def begin(self, onward: float, is_first: bool) -> None:
+        self._from_power += onward * (self._power - self._from_power)
         self._from_share += onward * (self.share - self._from_share)
         self._from_integral += onward * (self._integral - self._from_integral)
         self._from_filtered += onward * (self._filtered - self._from_filtered)
@@ -145,6 +162,8 @@ class Converter:
         """The current that it would feed at a voltage of 0, on its side of the limits."""
         if self._tracking:
             return self._rating * (self.limit(voltage, 1) + self._slope * voltage)
+        if self._at_power:
+            return self._rating * (self._share_at_power(voltage) + self._slope * voltage)
         asked = self.limit(voltage, self.limited) if self.limited else self._from_integral
         offset = self._scale * (self._from_share + self._following * asked)
         self._offset = offset + self._slope * self._aim
@@ -156,7 +175,11 @@ class Converter:
             self.share = self.limit(voltage, 1)
             return False
         integral, integrating = self._from_integral, self._integrating
-        self.share = self._offset - self._slope * voltage
+        if self._at_power:
+            self.share = self._share_at_power(voltage)
+        else:
+            self.share = self._offset - self._slope * voltage
+        self._power = self.share * voltage
         self._filtered = self._held + self._passed * self.share
         push = self._gain * (self.reference - self._droop * self._filtered - voltage)
         asked = integral + (1.0 + integrating) * push
@@ -168,7 +191,7 @@ class Converter:
         elif asked < floor:
             asked, self.limited = floor, -1
         self._integral = (integral + integrating * asked) / (1.0 + integrating)
-        return self.limited != before
+        return self.limited != before or self._is_at_power(voltage) != self._at_power
 
     def limit(self, voltage: float, side: i64) -> float:
         if self._tracking:

@@ -135,9 +135,7 @@ class Transient:
             converter.give(circuit, at)
             side = converter.limited
             left = abs(converter.share - converter.limit(circuit.voltage[at], side))
-            # A limit of power moves with the voltage, so the current is never quite there.
-            moves = side > 0 and circuit.most_share(at) < circuit.ceiling[at]
-            self.at_limit[at] = side if moves or left <= self._there[at] else i64(0)
+            self.at_limit[at] = side if left <= self._there[at] else i64(0)
         self._show_peaks()
 
     def _was_calm(self) -> bool:

@@ -66,6 +66,16 @@ def _paces(scenario: Scenario, island: Island) -> set[float]:
     return {one.compress for one in changing or own}
 
 
+def check_ramps(scenario: Scenario, island: Island) -> None:
+    """Before a run only, as stored runs of formats 1 to 5 may have such profiles."""
+    paces = _paces(scenario, island)
+    if len(paces) > 1 and any(bus.ramp_kw_per_s for bus in island.buses):
+        raise (Place("") / "profile" / "compress").error(
+            f"the ramps of island {island.name!r} count in its profiles' time, so these"
+            f" must agree; they have {min(paces):g} and {max(paces):g}"
+        )
+
+
 def check(scenario: Scenario, place: Place) -> None:
     for island in scenario.islands:
         if scenario.rig and island.relay_count:
