@@ -45,9 +45,11 @@ What belongs to the controller's life starts anew with it: the gates that neighb
 
 A plug-in gets the same walk, in which a message counts as a plain value. Half a state is worse than none, since a flag could say that an object exists which does not. So one that holds anything that cannot be saved starts wholly afresh, with a note.
 
+My first walk knew an object by where it was found, and passed over anything that could be called. A model that tested it lost a counter in an object with `__call__`, and an attribute that had been pointed at another object. It also got floats back as whole numbers. Now an object is known by where it was just after `start()`, and whatever the walk cannot see into is refused.
+
 ## A user's plant
 
-One whose snapshots had ended went back to the last, and skipped the rounds since. Starting it afresh would have been documented, but the tester's sag would still never have come. It now runs all rounds since its last snapshot again, however many.
+One whose snapshots had ended went back to the last, and skipped the rounds since. Starting it afresh would have been documented, but the tester's sag would still never have come. It now runs all rounds since its last snapshot again, however many. The roll call at first took that for a hang, so each of those rounds now counts as progress.
 
 ## On real processes
 

@@ -44,6 +44,38 @@ class Plain(Attack):
         self.later = {"rounds": {self.round}, 1: [2**70, None, b"x"]}
         self.truth, self.told = truth, (*getattr(self, "told", ()), truth)
 
+class Fuse(Tally):
+    def __call__(self):
+        self.sums[0] += 1
+
+class Tangled(Attack):
+    def start(self):
+        self.fuse, self.other = Fuse(), Tally()
+        self.logs = [], []
+        self.first, self.second, self.whole = [], [], np.array([0, 0])
+        self.part, self.log, self.note = self.fuse, self.first, self.first.append
+        self.theirs, self.policy = self.controller.own.neighbors, self.new_policy
+        self.gone, self.now = 1, lambda: self.round
+
+    def plan(self, truth):
+        self.fuse()
+        self.note(self.round)
+        self.part, self.log, self.whole = self.other, self.second, self.whole + 0.5
+        self.logs[1].append(self.round)
+        self.options["seen"], self.count = self.round, np.int64(self.round)
+        vars(self).pop("gone", None)
+
+class Closing(Plain):
+    def start(self):
+        super().start()
+        hidden = []
+        self.count = lambda: hidden.append(1)
+
+class Listing(Plain):
+    def start(self):
+        super().start()
+        self.rounds = type("Rounds", (list,), {})()
+
 class Lazy(Plain):
     def plan(self, truth):
         super().plan(truth)
@@ -57,7 +89,7 @@ class Opaque(Plain):
 class Hoarder(Plain):
     def plan(self, truth):
         super().plan(truth)
-        self.later = bytes(1 << 16)
+        self.later = [*[0.0] * 10_000, io.BytesIO()]  # whose end no reading should reach
 """
 
 
@@ -99,8 +131,25 @@ def test_a_plug_in_remembers_its_plain_values(tmp_path):
     assert new.random.gauss(0, 1) == old.random.gauss(0, 1)
 
 
+def test_and_which_of_its_objects_each_attribute_is(tmp_path):
+    (tmp_path / "mine.py").write_text(PLUG_INS)
+    old, new, notes = before_and_after_a_restart("mine.py:Tangled", tmp_path)
+    assert not notes and new.part is new.other and new.log is new.second and not new.second
+    new.note(50)
+    assert (new.fuse.sums[0], new.first, new.logs) == (30, [*range(20, 51)], old.logs)
+    assert (list(new.whole), new.options, new.count) == ([15, 15], {"seen": 49}, 49)
+    assert new.theirs is new.controller.own.neighbors and not hasattr(new, "gone")
+
+
 @pytest.mark.parametrize(
-    ("name", "cause"), [("Lazy", "second is a Tally"), ("Opaque", "BytesIO"), ("Hoarder", "64 KiB")]
+    ("name", "cause"),
+    [
+        ("Closing", "function"),
+        ("Listing", "Rounds"),
+        ("Lazy", "a Tally that its start did not"),
+        ("Opaque", "BytesIO"),
+        ("Hoarder", "64 KiB"),
+    ],
 )
 def test_one_with_other_values_starts_wholly_afresh_and_a_note_says_why(tmp_path, name, cause):
     (tmp_path / "mine.py").write_text(PLUG_INS)

@@ -123,6 +123,17 @@ def test_the_seeds_draw_every_part_of_the_plant():
     assert parts | {"SensorFault", "_Cursor", "StaticModel"} <= kinds
 
 
+def test_a_plant_tells_of_each_round_that_it_runs_again():
+    """Or the roll call would give up on a slow one whose last snapshot is old."""
+    (case, _), inputs, told = draw(SEEDS[0]), [], []
+    kept = KeptPlant(case, None)
+    for round in range(3):
+        inputs.append(kept.inputs(round))
+        kept.plant.step(round)
+    KeptPlant(case, LeftOff(None, inputs)).catch_up(told.append)
+    assert told == [0, 1, 2]
+
+
 def test_a_random_stream_goes_on_across_the_end_of_its_seed():
     old, new = draws.Stream(1, "a", "b"), draws.Stream(1, "a", "b")
     first = [old.uniform() for _ in range(2**20 - 2)][:2]

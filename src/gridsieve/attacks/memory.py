@@ -1,8 +1,10 @@
 """What an attack takes along through a resume or a takeover."""
 
+import gc
 from typing import Final, final
 
 from gridsieve.attacks.attack import Attack
+from gridsieve.control.controller import Controller
 from gridsieve.control.message import Message
 from gridsieve.control.wire.frame import Frame
 from gridsieve.control.wire.packet import Packet, decode_packet, encode_packet
@@ -14,21 +16,26 @@ _FORGOTTEN: Final = "forgotten"  # the one field of a memory that cannot be save
 
 @final
 class AttackMemory(fields.Codec):
-    """Its attributes, among which messages count as plain values."""
+    """Its attributes, among which messages count as plain values. Make it before its rounds."""
 
     def __init__(self, attack: Attack, is_built_in: bool) -> None:
-        self._attack, self._is_built_in = attack, is_built_in
+        self._attack = attack
         self._spare = Frame()
         self._unsavable = ""  # why it will start afresh
+        self._homes: fields.Homes | None = None
+        try:
+            if is_built_in:
+                self._homes = fields.Homes(attack, self)
+            else:
+                self._homes = fields.Homes(attack, self, _parts_of(attack.controller), _MOST_BYTES)
+        except Exception as error:  # a user's objects can do anything as they are read
+            self._unsavable = _words(error)
 
     def read(self) -> fields.Fields:
         if not self._unsavable:
             try:
-                found = fields.read(self._attack, self)
-                if self._is_built_in or _size(found) <= _MOST_BYTES:
-                    return found
-                self._unsavable = f"it holds over {_MOST_BYTES >> 10} KiB"
-            except Exception as error:  # a user's objects can do anything as they are read
+                return fields.read(self._attack, self._homes)
+            except Exception as error:
                 self._unsavable = _words(error)
         return {_FORGOTTEN: self._unsavable.encode(errors="replace")}
 
@@ -36,14 +43,16 @@ class AttackMemory(fields.Codec):
         """Returns why it could not, if so. Then the attack may have a part of that memory."""
         if _FORGOTTEN in memory:
             return memory[_FORGOTTEN].decode()
+        if self._homes is None:
+            return self._unsavable
         try:
-            fields.write(self._attack, memory, self)
+            fields.write(self._attack, memory, self._homes)
         except Exception as error:
             return _words(error)
         return ""
 
     def encode(self, value: object) -> bytes | None:
-        if isinstance(value, Message) and value is not self._attack.controller.message:
+        if isinstance(value, Message):
             return encode_packet(Packet(value), self._spare)
         return None
 
@@ -53,8 +62,17 @@ class AttackMemory(fields.Codec):
         return message
 
 
-def _size(found: fields.Fields) -> int:
-    return sum([len(path) + len(value) for path, value in found.items()])
+def _parts_of(controller: Controller) -> set[int]:
+    """The ids of what is the controller's, and so is neither saved nor written to."""
+    found: set[int] = set()
+    unvisited: list[object] = [controller]
+    while unvisited:
+        one = unvisited.pop()
+        is_part = type(one).__module__.startswith("gridsieve.control.") or one is controller.policy
+        if (is_part or isinstance(one, (list, dict, set, tuple))) and id(one) not in found:
+            found.add(id(one))
+            unvisited += gc.get_referents(one)
+    return found
 
 
 def _words(error: Exception) -> str:

@@ -5,6 +5,7 @@ journal/exact-restarts.md has the reasons.
 """
 
 from array import array
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -86,8 +87,11 @@ class KeptPlant:
             return None
         return msgspec.msgpack.encode(_Checkpoint(round, self._known, self.plant.save(), own))
 
-    def catch_up(self) -> None:
-        """A user's plant without a snapshot stays as new, amid all else as it was."""
+    def catch_up(self, stepped: Callable[[int], object] = int) -> None:
+        """``stepped`` hears of each round that is run again, which may be many for a user's plant.
+
+        One without a snapshot stays as new, amid all else as it was.
+        """
         left_off, self._left_off = self._left_off, None
         if left_off is None:
             return
@@ -102,5 +106,6 @@ class KeptPlant:
             self._learn(inputs.learned)
             memoryview(self.plant.setpoints)[:] = memoryview(array("d", inputs.setpoints))
             self.plant.step(inputs.round)
+            stepped(inputs.round)
         self._told = len(self._known)
         self._learn([*self._waiting])

@@ -13,6 +13,7 @@ from gridsieve.engine.live.processes.plant_loop import PlantLoop, Terminal
 from gridsieve.engine.live.processes.snapshots import Snapshots
 from gridsieve.engine.live.processes.spool import Area, Ring
 from gridsieve.engine.live.processes.status import (
+    DONE,
     ENDED,
     STAGE,
     WARM,
@@ -88,8 +89,10 @@ class PlantConfig(NamedTuple):
             )
         clock.read()
         self._obey(plants, tapes, reader, Observer(len, shared.address), clock.orders, 0)
-        for kept in plants.values():
-            kept.catch_up()
+        done = pages.get(birth.worker, DONE)
+        for kept in plants.values():  # the roll call waits for as long as this count moves
+            kept.catch_up(lambda round: pages.set(birth.worker, DONE, float(round)))
+        pages.set(birth.worker, DONE, done)
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         wait_for(birth.gate)
