@@ -17,6 +17,23 @@ The sound genset is pushed down only by a step in the scenario, less what the se
 - A genset that could not steer was taken to keep the share that it had. A model that tested this cut its links for three rounds, just after the policy had thrown it off, and the trip was excused again. It now keeps the share that was due.
 - I ended the quiet only once a forced sag was under 0.7. The rounds on the way down were then judged, although all converters were flat out.
 
+## The campaign
+
+`python experiments/site_verdicts.py 1 40` runs 40 drawn sites under the stock controller and under a flawed policy. The two columns also differ in their plants, since a ramp now limits a power.
+
+| runs | 0.5.0 | now |
+|---|---|---|
+| The flaw does harm that the stock controller does not | 8 | 6 |
+| Of those, `safe` is `held` | 2 | 0 |
+| A blackout is `held`, of all 80 | 2 | 0 |
+| The stock controller is blamed, or breaks `agreement`, of 40 | 0 | 0 |
+| The second checker has a finding, of the 44 without a relay | 3 | 10 |
+
+Those 10 are both runs of five sites with ramps and dynamics. I read the five sound runs. In each, the only finding was a genset's current up to 0.00002 over its limit, so no verdict differed. The campaign was not repeated after the plant's fix for that.
+It first found one more kind: the second checker took each touch of a ramp's ceiling for stir, and missed a real break. That is mended.
+
+The campaign is small, and has no splits, liars or standby sources.
+
 ## Left
 
 - A full battery, and a reserve that `min_soc` or `share_by_charge` holds back, still count as the plant has recorded them. So does a load that a relay has shed.
