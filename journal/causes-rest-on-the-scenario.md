@@ -29,7 +29,7 @@ The sound genset is pushed down only by a step in the scenario, less what the se
 | The stock controller is blamed, or breaks `agreement`, of 40 | 0 | 0 |
 | The second checker has a finding, of the 44 without a relay | 3 | 10 |
 
-Those 10 are both runs of five sites with ramps and dynamics. I read the five sound runs. In each, the only finding was a genset's current up to 0.00002 over its limit, so no verdict differed. The campaign was not repeated after the plant's fix for that.
+Those 10 are both runs of five sites with ramps and dynamics. I read the five sound runs. In each, the only finding was a genset's current up to 0.00002 over its limit, so no verdict differed. After the plant's fix for that I repeated one of them, which then had no finding.
 It first found one more kind: the second checker took each touch of a ramp's ceiling for stir, and missed a real break. That is mended.
 
 The campaign is small, and has no splits, liars or standby sources.

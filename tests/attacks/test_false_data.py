@@ -129,7 +129,7 @@ def test_only_the_senders_node_works_for_him():
 def test_a_cut_with_a_period_denies_service_again_and_again():
     result = run(do="cut", period=60, duty=0.6)
     spans = [(event.at, event.until) for event in result.scenario.events]
-    assert spans == [(250, 286), (310, 346), (370, None)]
+    assert spans == [(250, 286), (310, 346), (370, 406)]
     assert marks(result).count(("ring/2", "ring/3", "stale")) == 3
     assert result.verdict.status == "held"
 
