@@ -111,12 +111,12 @@ class Copy:
 
     def recall(self, read: Mapping[str, str]) -> list[str]:
         """Take the files that the run has read elsewhere or earlier. Returns those that differ."""
-        for name in read.keys() - self.digests().keys():
+        now = self.digests()
+        for name in (name for name in read.keys() - now.keys() if read[name] != OUTPUT):
             paths = [os.path.abspath(os.path.join(home, name)) for home in self.homes]
             same = [path for path in paths if digest_of(path) in read[name].split()]
-            for path in filter(os.path.isfile, same or paths) if read[name] != OUTPUT else ():
-                self.take(Wanted(path, Role.FOUND))
-        now = self.digests()
+            found = (Wanted(path, Role.FOUND) for path in same or paths if os.path.isfile(path))
+            now[name] = " ".join(self.take(one).digest for one in found)
         return [name for name in read if {*read[name].split()} - {*now.get(name, "").split()}]
 
     def seal(self, is_sealed: bool = True) -> None:

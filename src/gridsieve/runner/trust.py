@@ -65,7 +65,8 @@ def stored(
     is_mended = fresh is not None and named.has_users_code(fresh)
 
     def is_mends(name: str) -> bool:
-        return is_mended and (name in given or name.endswith(".py"))
+        is_given = not given.isdisjoint([name, os.path.join(copy.homes[0], name)])
+        return is_mended and (is_given or name.endswith(".py"))
 
     def takes(entry: Entry) -> bool:
         if entry.role is Role.FOUND:
@@ -75,7 +76,7 @@ def stored(
     with fixing.new_copy() as copy:
         if fresh:
             copy.add(fresh)
-        given = copy.digests()
+        given = {word for entry in copy.entries() for word in (entry.name, entry.path)}
         lacking = archive.unpack((folder / CODE).read_bytes(), copy, takes)
         for name in (*lacking, *copy.recall(read or {})):
             if not is_mends(name):
