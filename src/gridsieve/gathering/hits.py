@@ -61,6 +61,16 @@ class Schedule:
             if (cut := self.cuts.get(number)) and cut.until:
                 until = max(cut.until + one.round - listed.at, one.until)
                 self.cuts[number] = cut._replace(until=until)
+            if (order := self.order_of(number)) is not None and order not in self._moves:
+                self.scenario.events[order] = replace(self._listed[order], at=one.round)
+
+    def order_of(self, event: int) -> int | None:
+        """The injected event that it is; or the reinstatement after which it, a hijack, goes on.
+
+        That one may name no node of this island, and then has its round here from the hijack.
+        """
+        before = bisect_right(self.orders, event)
+        return self.orders[before - 1] if before else None
 
     def correct(self, hit: Hit) -> bool:
         """Whether its island got as far as that."""
@@ -211,7 +221,7 @@ class Deliveries:
     ) -> None:
         self._events, self._island = schedule.scenario.events, island
         self._homes, self._prolonged, self._rounds = homes, prolonged, rounds
-        self._injected, self._cut_short = schedule.orders, schedule.cuts
+        self._order_of, self._cut_short = schedule.order_of, schedule.cuts
         # The first round in which a host had posted an order, and a node or a plant had read it.
         self._posted: dict[tuple[Witness, int], int] = {}
         self._read: dict[tuple[str, int], int] = {}
@@ -280,11 +290,6 @@ class Deliveries:
         is_injected = self._order_of(hit.event) is not None
         if is_injected and (came := self._obeyed(hit.event, hit.node)) > event.at:
             self._too_late(event, hit.node, came)
-
-    def _order_of(self, event: int) -> int | None:
-        """The injected event that it is; or the reinstatement after which it, a hijack, goes on."""
-        before = bisect_right(self._injected, event)
-        return self._injected[before - 1] if before else None
 
     def _too_late(self, event: Event, node: str, came: int) -> None:
         until = came if came < self._rounds else None

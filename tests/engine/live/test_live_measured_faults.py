@@ -61,7 +61,8 @@ def derive(*lives, events=(), injected=(), **gaps):
     agenda = Agenda(listed[:planned], listed[planned:])
     model = replace(scenarios.loads(scenario(ROUNDS)), events=agenda.events)
     history = SimpleNamespace(scenario=model, orders=agenda.orders, cuts=agenda.cuts)
-    gaps, hits = Gaps(**{"plant": {"isle-0": []}} | gaps), tables.hits(model, {"isle-0": ROUNDS})
+    gaps = Gaps(**{"plant": {"isle-0": []}} | gaps)
+    hits = tables.hits(model, {"isle-0": ROUNDS, "isle-1": 0})
     witnesses = Witnesses(Track(ROUNDS, [*lives]))
     return measure(history, 0, witnesses, gaps, hits, range(len(agenda.events)))
 
@@ -425,6 +426,15 @@ def test_an_order_that_was_moved_hits_in_its_new_rounds_which_are_recorded(keys)
     found = derive(*lives, events=[event], injected=[0])
     assert rounds_of(found) == [(0, 620, 920)]
     assert found.faults == [Fault(500, 620, A, None, "silence", "order")]
+
+
+def test_a_hijack_has_no_break_where_a_late_order_reinstates_its_node_of_another_island():
+    order = {"at": 500, "do": "reinstate", "nodes": ["isle-1/0"]}
+    events = hijack(100, A) | {"nodes": [A, "isle-1/0"]}, order
+    moved = Scheduled(100, 0, 0, 645), Scheduled(645, 2, 0, NEVER)
+    owner = life(0, *moved, obeyed(645, 1), OrdersRead(620, A, 1))
+    found = derive(owner, events=events, injected=[1])
+    assert rounds_of(found) == [(0, 100, 645), (2, 645, None)]
 
 
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
