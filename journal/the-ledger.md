@@ -34,7 +34,7 @@ A watcher only asks whether a name is there. It used to fetch each segment twice
 
 ## The simulation
 
-`python tests/ledger/simulation.py FIRST COUNT` runs whole runs of 1 to 8 hosts on the product's `Member` and `HostsStore`. Its faults are crashes, pauses, cuts, partitions, notice, slow and full disks, wiped and old ones, a replacement beside its original, outages, stale reads, lost answers, and requests that arrive seconds late. Faults also aim at the moments in which an entry is under way.
+`python tests/ledger/seeds.py FIRST COUNT` runs whole runs of 1 to 8 hosts on the product's `Member` and `HostsStore`. Its faults are crashes, pauses, cuts, partitions, notice, slow and full disks, wiped and old ones, a replacement beside its original, outages, stale reads, lost answers, and requests that arrive seconds late. Faults also aim at the moments in which an entry is under way.
 `audit.py` checks the invariants against what the hosts did and were told. The tests plant 21 bugs, at least one for each invariant, and each is caught within 300 seeds.
 
 Seeds 0 to 99,999 broke no invariant, in about 4 hours of CPU. They had 948,711 writers, 282,769 fences, 326,096 orders and 277 stranded writers. Every run got its verdict but for 402 of the 6,187 that lost several disks. Islands were lost in 55 of those, and in 22 of the 24,811 rough runs on the hosts' disks, which have several faults at once.
@@ -82,7 +82,7 @@ At a tick of 0.25 s and on a real disk, 128 hosts on a folder overloaded those c
 ## Limits
 
 - Every host reads every entry, so its start, and the breaks and ends of the fleet, cost each host a request or two for each.
-- On the hosts' disks, a value that two voters of three have accepted is lost if both lose it. If one of those disks is old and not empty, nobody can tell.
+- On the hosts' disks, a value that two voters of three have accepted is lost if both lose it. If one of those disks is an old image, nobody can tell. [A backup of its files shows](a-history-proves-itself.md).
 - A voter that has rebooted counts only when every voter answers. So after all hosts have died, each of the first five must be back or replaced.
 - Three of the five voters lost at once leave no verdict, however large the fleet.
 - A repair reads a restarted host's whole copy of its logs once, in the background.

@@ -49,6 +49,11 @@ class Audit(Store):
 
     def proposed(self, process, name, value):
         if name.series == LEDGER:
+            if isinstance(entry := entries.decode_entry(name.number, value), entries.Break):
+                cuts, step = self.world.launchers[entry.author].cuts, msgpack.decode(entry.payload)
+                confirmed = (cut[3] for cut in cuts if Name(entry.author, cut[0]) in self.values)
+                is_confirmed = any(tuple(step) in one.get(entry.island, ()) for one in confirmed)
+                self.require(is_confirmed, "what was announced counts", entry)
             return
         if is_tombstone(name, value):
             self.tombstones[name].add(process)

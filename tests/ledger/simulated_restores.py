@@ -13,6 +13,8 @@ from gridsieve.ledger import entries
 from gridsieve.ledger.state import Ledger
 from gridsieve.ledger.store import LEDGER, Damaged, Name
 
+_PROBED = 0, 2, 6, 14  # first, in the search for an end
+
 
 class _Silent(Audit):
     """It has not seen the earlier run, and so can tell nothing."""
@@ -62,7 +64,8 @@ class Restored(World):
             left |= {name: value for name, value in earlier.values.items() if name.series != LEDGER}
         elif left:
             series = draw.choice([LEDGER, draw.choice([*left]).series])
-            first = draw.choice([one.number for one in left if one.series == series])
+            numbers = [one.number for one in left if one.series == series]
+            first = draw.choice(draw.choice([numbers, _PROBED]))
             for number in range(first, first + draw.choice([1, 1, 5, 1000])):
                 left.pop(Name(series, number), None)
         await earlier.close()

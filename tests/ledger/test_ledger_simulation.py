@@ -37,7 +37,7 @@ def test_no_damaged_store_passes_for_a_whole_one():
     assert 5 < sum(simulate(seed, "restored").verdict is not None for seed in range(30)) < 25
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(3))
 def test_a_fleet_outlasts_a_blackout_or_its_replacement_and_is_not_misled_by_a_backup(seed):
     for climate in "blackout", "rolling":
         assert all(island.ended for island in simulate(seed, climate).islands)
@@ -139,7 +139,8 @@ BUGS = {
         "await store.listed(writer.id, length)", "0",
     ),
     "a hole is taken for the ledger's end": (
-        "no entry is replaced", "restored", proof, "read_all", "len(ledger) < listed or ", "",
+        "no entry is replaced", "restored", proof, "read_all",
+        "len(ledger) < listed or not ledger.writers.keys() >= logs", "False",
     ),
     "a log that the ledger does not know is passed over": (
         "no log is forgotten", "restored", proof, "read_all", ">= logs", ">= set()",

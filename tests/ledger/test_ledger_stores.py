@@ -458,7 +458,9 @@ def test_changes_that_wait_are_written_together_and_in_their_order(tmp_path):
         assert asyncio.run(update(disk)) == [*range(1, 51)] and disk._write.call_count <= 2
 
 
-@pytest.mark.parametrize("back", ["as it was", "as new files", "into the same file"])
+@pytest.mark.parametrize(
+    "back", ["as it was", "as new files", "into the same file", "with its times"]
+)
 def test_a_disk_tells_that_it_was_put_back_from_a_backup(tmp_path, monkeypatch, back):
     monkeypatch.setattr("gridsieve.ledger.disk._MEMORY", memory := tmp_path / "memory")
     memory.mkdir()
@@ -474,6 +476,9 @@ def test_a_disk_tells_that_it_was_put_back_from_a_backup(tmp_path, monkeypatch, 
         shutil.copyfile(tmp_path / "backup/a", tmp_path / "own/a")
     else:
         shutil.rmtree(memory)  # a reboot
+    if back == "with its times":
+        os.utime(tmp_path / "backup/a", (0, 0))
+        shutil.copy2(tmp_path / "backup/a", tmp_path / "own/a")
     if back == "as new files":
         shutil.rmtree(tmp_path / "own")
         (tmp_path / "backup").rename(tmp_path / "own")

@@ -6,7 +6,7 @@ import fcntl
 import os
 import sqlite3
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from hashlib import sha256
@@ -34,6 +34,7 @@ CREATE TABLE IF NOT EXISTS registers (key TEXT PRIMARY KEY, crc INTEGER, registe
 _MEMORY = Path("/dev/shm")
 _REGISTER = msgpack.Decoder(Register)
 _FS_IOC_GETVERSION = 0x80087601
+_TIMES_AGREE_S = 1.0
 _COUNT = 12  # digits, with which a token begins
 
 Change = Callable[[Register], Register]
@@ -84,7 +85,10 @@ class SqliteDisk:
     The changes that wait are written and synced together.
     """
 
-    def __init__(self, path: Path, *, read_only: bool = False, id: str = "") -> None:
+    def __init__(
+        self, path: Path, *, read_only: bool = False, id: str = "", beside: Sequence[Path] = ()
+    ) -> None:
+        """The files ``beside`` it share its backups, and each start writes to them."""
         self._path, self._is_closed = path, False
         self._witness: _Witness | None = None
         self._thread = ThreadPoolExecutor(1, "registers")
@@ -92,6 +96,7 @@ class SqliteDisk:
         self.copy = ""  # see ``Voter``
         if not read_only:
             folders.make(path.parent)
+        was_put_back = not read_only and any(map(_is_backdated, (path, *beside)))
         with self._failing(), ExitStack() as exits:
             uri = path.absolute().as_uri() + (_read_only(path) if read_only else "")
             self._database = sqlite3.connect(
@@ -111,13 +116,13 @@ class SqliteDisk:
                 tokens = self._database.execute("SELECT last, previous FROM tokens").fetchone()
                 self._witness = _Witness(self.id, tokens)
                 self._writes = int((tokens[0] or "0")[:_COUNT], 16)
-                self.copy = self._which_copy(self._witness.saw_later_write)
+                self.copy = self._which_copy(was_put_back or self._witness.saw_later_write)
                 self._write()
             exits.pop_all()
         self.line = self._witness.line if self._witness else ""
 
     @classmethod
-    def reopen(cls, path: Path, last: Voter | None) -> Self:
+    def reopen(cls, path: Path, last: Voter | None, beside: Sequence[Path] = ()) -> Self:
         """``last`` is this host's latest start that its folder knows of.
 
         A backup that was read while the host ran may be torn. It is set aside, and what takes its
@@ -126,7 +131,7 @@ class SqliteDisk:
         if last is None or not path.exists():
             return cls(path)
         with suppress(_Torn), ExitStack() as exits:
-            disk = exits.enter_context(closing(cls(path, id=last.disk)))
+            disk = exits.enter_context(closing(cls(path, id=last.disk, beside=beside)))
             if disk.copy == last.copy or disk._is_sound():
                 exits.pop_all()
                 return disk
@@ -170,6 +175,8 @@ class SqliteDisk:
         if is_old:
             setbacks = int.from_bytes(os.urandom(3))
             self._database.execute(f"PRAGMA user_version = {setbacks}")
+            with suppress(PermissionError):
+                os.utime(self._path)  # so that it counts once
         return f"{self._path.stat().st_ino:x}-{_generation(self._path.parent):x}-{setbacks:x}"
 
     def _write(self, *rows: tuple[str, int, bytes]) -> None:
@@ -232,6 +239,16 @@ def _read_only(path: Path) -> str:
     """Unless the database is called immutable, SQLite makes the write-ahead log that it lacks."""
     has_log = path.with_name(f"{path.name}-wal").exists()
     return "?mode=ro&vfs=unix-none" + ("" if has_log else "&immutable=1")
+
+
+def _is_backdated(path: Path) -> bool:
+    """A write sets both times. A backup that is put back in place brings only its own ``mtime``.
+
+    The write-ahead log cannot tell: under root, even a reader of it sets its ``ctime``.
+    """
+    with suppress(FileNotFoundError):
+        return (status := path.stat()).st_ctime > status.st_mtime + _TIMES_AGREE_S
+    return False
 
 
 def _generation(folder: Path) -> int:

@@ -16,8 +16,9 @@ from gridsieve.ledger.folder import FolderSpool, FolderStore
 from gridsieve.ledger.hosts import HostsStore
 from gridsieve.ledger.log import Spool
 from gridsieve.ledger.state import Ledger
-from gridsieve.ledger.store import OWN_FOLDER, SHARED, Name, Store, Voter
+from gridsieve.ledger.store import LEDGER, OWN_FOLDER, SHARED, Name, Store, Voter
 from gridsieve.records.mirror import Mirror, read_ledger
+from gridsieve.records.raw import FOLDER
 
 
 class Opened(NamedTuple):
@@ -76,9 +77,8 @@ async def open_store(
         return Opened(own, own, me, str(folder))
 
     starts = [one.join.voter for one in read_ledger(folder).writers.values() if one.host == me.host]
-    disk = await asyncio.to_thread(
-        SqliteDisk.reopen, folder / REGISTERS, next(reversed(starts), None)
-    )
+    last, beside = next(reversed(starts), None), [folder / FOLDER / LEDGER]
+    disk = await asyncio.to_thread(SqliteDisk.reopen, folder / REGISTERS, last, beside)
     exits.callback(lambda: disk.close(for_good=ledger.verdict is not None or not ledger.entries))
     contacts.handlers |= Holdings(folder, disk).handlers()
     me = Voter(me.host, disk.id, me.start, disk.line, disk.copy)
