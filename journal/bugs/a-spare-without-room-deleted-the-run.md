@@ -8,4 +8,4 @@ A model that tested failing hosts found it. Four hosts ran three islands. An own
 
 **Cost.** One more entry at the start of a run on many hosts.
 
-**Test.** `test_a_spare_without_room_for_a_takeover_leaves_alone`.
+**Test.** `test_a_spare_without_room_for_a_takeover_hands_it_on_and_stays`.

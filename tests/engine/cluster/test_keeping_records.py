@@ -42,18 +42,18 @@ Part.check_limits = check_limits
 
 
 @serial
-def test_a_spare_without_room_for_a_takeover_leaves_alone(part, write, patched):
+def test_a_spare_without_room_for_a_takeover_hands_it_on_and_stays(part, write, patched):
     write(OPEN_ENDED + scenario(ENDLESS, hijack(10, "isle-0/1"), islands=2))
     options = "--store", "store", "--wait", 15
     first, second = (part(index, 3, *options) for index in range(2))
     spare = part(2, 3, *options, env=patched(NO_ROOM))
     second.logs(30, island=1)
     second.signal_all(signal.SIGTERM)
-    spare.ends(2)
-    assert "no room is left" in spare.text
+    spare.says("no room is left")
     first.logs(second.logged(1) + 20, island=1)
     operator.stop(first.out)
-    first.ends(0)
+    for host in first, spare:
+        host.ends(0)
     assert {subject for _, subject in first.isolations()} == {"isle-0/1"}
 
 

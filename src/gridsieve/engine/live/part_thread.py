@@ -67,7 +67,7 @@ class PartThread(Thread, ABC):
     def _has_room(self, part: Part, epochs: dict[int, int], first: int, copies: int) -> bool:
         """If not, the islands have gone back to the ledger.
 
-        The lack is raised instead at the run's start, or if this host has nothing else to run.
+        The lack is raised instead at the run's start, or if no host could ever run them.
         """
         try:
             part.check_limits(first, copies)
