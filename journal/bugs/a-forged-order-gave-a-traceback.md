@@ -6,4 +6,6 @@ It was a known issue, with a test that was expected to fail.
 
 **Fix.** Such an order cannot be read, and the error says so.
 
-**Test.** `test_a_forged_order_is_named_without_a_traceback`.
+A model that tested strangers' folders also had a resume run a plug-in that a forged order named. Such an order cannot be read either.
+
+**Test.** `test_a_forged_order_is_named_without_a_traceback` and the next.

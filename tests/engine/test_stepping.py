@@ -257,6 +257,15 @@ def test_each_episodes_seed_draws_its_liar_on_the_same_grid(is_written_out):
     assert all(one.islands[0].links == ran[0].islands[0].links for one in ran)
 
 
+def test_an_edit_of_the_scenarios_file_does_not_reach_later_episodes(tmp_path):
+    (file := tmp_path / "s.toml").write_text('rounds = 3\n[[island]]\nname = "a"\ncontrollers = 4')
+    grid = Grid(file, "a/0")
+    file.write_text(file.read_text().replace("3", "7"))
+    grid.reset(seed=2)
+    assert grid.episodes.simulation.rounds == 3
+    grid.close()
+
+
 PAIRS = [["x", "y"], ["y", "z"], ["z", "x"]]
 RING = {
     "name": "a",

@@ -186,6 +186,54 @@ def test_a_file_that_keeps_changing_between_reads_is_somebodys_answer(shell):
     assert "data has changed since" in said
 
 
+def test_and_so_is_one_that_the_same_instance_has_had_a_process_write(shell):
+    write(shell, start="os.system('echo 1 > data') if site.name == 'isle/0' else 0")
+    mine = shell.folder / "mine.py"
+    mine.write_text(mine.read_text().replace('os.system("sed', 'open("data").close() # '))
+    given = "--set", "control.options.answer=data", "--engine", "virtual"
+    assert "another process's answer" in shell(*RUN, *MINE, *given, expect=3).stderr
+
+
+def test_but_anybody_may_look_at_edited_data_that_only_python_reads(shell):
+    wait = "open('waits', 'w'); [time.sleep(0.02) for _ in iter(Path('edited').exists, True)] #"
+    write(shell, "import numpy, time", value="open('data').read()")
+    mine = shell.folder / "mine.py"
+    mine.write_text(mine.read_text().replace('os.system("sed', wait))
+    with shell.start(*RUN, *CRASH, *MINE, "--engine", "virtual") as run:
+        while run.poll() is None and not (shell.folder / "waits").exists():
+            time.sleep(0.05)
+        (shell.folder / "data").write_text("two")
+        time.sleep(0.05)  # a tick of the clock that dates files
+        (shell.folder / "data").read_text(), (shell.folder / "edited").touch()
+        said = run.communicate()[1]
+    assert run.returncode == 0, said
+    assert_only_the_first_was_seen(shell, 7)
+
+
+def shell_program(script, *words):
+    command = json.dumps(["sh", "-c", script, *words])
+    return "--set", f"program=[{{nodes=['isle/1'],command={command}}}]"
+
+
+def test_an_edit_that_a_program_has_read_counts_though_it_is_undone(shell):
+    write(shell)
+    steps = "5) echo 2 >$0; sleep .05;; 6) cat $0 >&2;; 7) printf one >$0;;"
+    script = (
+        f"read _; echo ready; while read n _ now _; do case $n in {steps} esac; echo $n $now; done"
+    )
+    given = *shell_program(script, "data"), "--set", 'files=["data"]', "--engine", "virtual"
+    assert "data has changed since" in shell(*RUN, *given, expect=3).stderr
+
+
+def test_a_module_that_is_saved_during_one_start_is_no_generated_one(shell):
+    given = program(shell, ["./fw/main.py"])
+    script = shell.folder / "fw/main.py"
+    edit = "os.path.exists('edited') or os.system('echo >> fw/gains.py; touch edited')\ninput();"
+    script.write_text(script.read_text().replace("input();", edit))
+    said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
+    assert "gains.py has changed since" in said
+
+
 def test_libraries_that_have_kept_pythons_open_read_the_copy_too(shell):
     value = "(numpy.loadtxt('data', str).item(), linecache.updatecache('data')[0].strip())"
     write(shell, "import linecache, numpy", value=value)
@@ -505,3 +553,5 @@ def test_a_resume_is_refused_after_an_edit_of_a_file_that_was_read_late(shell):
         run.communicate()
     (shell.folder / "data").write_text("two")
     assert "another version of data" in shell(*words, expect=2).stderr
+    shell("gather", "o", "--no-report", expect=3)
+    assert not (shell.folder / "o/records/secret").exists()

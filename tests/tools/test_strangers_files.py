@@ -396,3 +396,9 @@ def test_a_forged_order_is_named_without_a_traceback(shell):
     event = {"at": 5, "do": "no such kind", "nodes": ["b/2"]}
     payload = msgspec.msgpack.encode({"type": "Injected", "event": event})
     assert "Traceback" not in gather_forged(shell, entries.Order, payload=payload)[1]
+
+
+def test_nor_can_an_order_name_code(shell):
+    event = {"at": 5, "do": "hijack", "nodes": ["b/2"], "attack": "theirs.py:Lie"}
+    payload = msgspec.msgpack.encode({"type": "Injected", "event": event})
+    assert "it names a plug-in" in gather_forged(shell, entries.Order, payload=payload)[1]

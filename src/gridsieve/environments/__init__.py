@@ -12,9 +12,11 @@ from numpy.typing import NDArray
 
 from gridsieve import api
 from gridsieve.engine.virtual.agents import MARKS, Lie, Observation
+from gridsieve.errors import InputError
 from gridsieve.runner.stepping import Simulation
 from gridsieve.scenario.files import locate, to_dict
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place, parse_toml, read_text
 
 Numbers = NDArray[Any]
 Reward = Callable[[Simulation[api.Run], str], float]
@@ -38,21 +40,25 @@ class _Seeded:
     """A scenario for each seed. All have the first one's grid, on which the spaces depend."""
 
     def __init__(self, source: api.Source) -> None:
+        self._source, self._folder = source, Path.cwd()
+        if isinstance(source, str | Path):
+            path = locate(source).absolute()
+            self._source = {"name": path.stem} | parse_toml(read_text(path), Place(str(source)))
+            self._folder = path.parent
+        elif isinstance(source, Mapping):
+            self._source = deepcopy(source)
         self.first = api.resolve(source)
-        is_file = isinstance(source, str | Path)
-        self._source = locate(source).absolute() if is_file else deepcopy(source)  # type: ignore[arg-type]
-        self._folder = Path.cwd()
 
     def of(self, seed: int) -> Scenario:
-        drawn = self._resolve(seed, {})
+        if isinstance(self._source, Mapping) and self._resolve(self.first.seed) != self.first:
+            raise InputError("a table that the scenario names has changed. Make a new environment")
+        drawn = self._resolve(seed)
         if [one.links for one in drawn.islands] == [one.links for one in self.first.islands]:
             return drawn
         tables = to_dict(self.first)
-        return self._resolve(
-            seed, {key: tables[key] for key in ("island", "series") if key in tables}
-        )
+        return self._resolve(seed, island=tables["island"], series=tables["series"])
 
-    def _resolve(self, seed: int, overrides: dict[str, Any]) -> Scenario:
+    def _resolve(self, seed: int, **overrides: object) -> Scenario:
         if isinstance(self._source, Mapping):
             return api.build(self._source, self._folder, seed=seed, overrides=overrides)
         return api.resolve(self._source, seed=seed, overrides=overrides)

@@ -13,7 +13,7 @@ import sys
 import termios
 import time
 import weakref
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -25,9 +25,10 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.firmware import debugger
+from gridsieve.firmware import debugger, files
 from gridsieve.firmware.grace import GRACE_S, LOOK_S, Grace
-from gridsieve.plugins import fixing, programs
+from gridsieve.plugins import fixing
+from gridsieve.plugins.named import Role
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
@@ -88,7 +89,7 @@ def dismiss(running: "list[Pipes]") -> None:
     waits = {pipes: Grace(pipes.pid) for pipes in running if pipes.near_ends}
     if not waits:
         return
-    with programs.writing([word for pipes in waits for word in pipes.program.command]):
+    with files.writing([word for pipes in waits for word in pipes.program.command]):
         for pipes in waits:
             pipes.end_input()
         while waits:
@@ -262,8 +263,9 @@ class ProgramProcess:
         self.screens = pipes.program.screens
         self._contacts = len(site.grid.contacts[site.index])
         pids: list[int] = []
-        with programs.starting(pipes.program.command, pids) as command:
+        with files.starting(pipes.program.command, pids) as command:
             self._process = self._start(command)
+            self._data = [one for one in files.named_by(command) if one.role is not Role.CODE]
             pids.append(self._process.pid)
             if pipes.is_debugged:
                 debugger.await_attached(self._process.pid, site.name)
@@ -328,10 +330,13 @@ class ProgramProcess:
         return self._exchange(own.round, numbers, neighbors)
 
     def _exchange(self, round: int, numbers: list[object], neighbors: int = 0) -> ProgramAnswer:
-        if self._round >= 0 or round < 0:
+        if round < 0:
             return self._converse(round, numbers, neighbors)
-        with programs.writing(self.pipes.program.command):  # it may open its log only now
-            return self._converse(round, numbers, neighbors)
+        is_first = self._round < 0  # it may open its log only now
+        with files.writing(self.pipes.program.command) if is_first else nullcontext():
+            answer = self._converse(round, numbers, neighbors)
+        files.require_unread(self._data)
+        return answer
 
     def _converse(self, round: int, numbers: list[object], neighbors: int) -> ProgramAnswer:
         self._round = round

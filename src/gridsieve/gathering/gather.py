@@ -92,6 +92,7 @@ def gather(
             copies.spare_open(draft, stores)
             drafts.move_in(draft, sync=sync)
             arrived = info.complete and not manifest.differences(folder, drafted)
+    removal.remove_secret(folder)
     if info.complete and arrived:
         _remove_logs(folder, found.ledger, sync)
     return info

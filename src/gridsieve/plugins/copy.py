@@ -25,6 +25,7 @@ from gridsieve.system import folders
 
 MOST_BYTES = 32 << 20  # in all. A file that does not fit is only hashed, and must not change.
 OUTPUT = "output"  # in place of a digest
+_NATIVE = "native code"  # in place of a path
 AT_HOME = "at-home"  # a mark: the mirror is in use, on a machine that has the user's folder
 
 
@@ -228,7 +229,14 @@ class Copy:
         """After a run. Native code and programs may have read an original in place of its copy."""
         with suppress(FileNotFoundError):
             raise SimulatorError(self._read("failure").decode())
-        for entry in self.entries():
+        self.require_unread(self.entries())
+
+    def note_native_reader(self) -> None:
+        """The user's code has started a process, or uses a library that reads past Python."""
+        self._mark("served", _NATIVE)
+
+    def require_unread(self, entries: list[Entry]) -> None:
+        for entry in entries:
             if self._may_have_been_read(entry) and self.differs(entry) and not self._is_log(entry):
                 self.fail(entry.path, "native code or a program may have read it")
 
@@ -246,7 +254,8 @@ class Copy:
             return False
         if entry.is_copied and not entry.stamp:  # so it is read in the mirror
             return not is_served and entry.name.startswith(("/", "~/"))
-        return not is_served or originals.may_have_been_read(entry.path)
+        is_watched = entry.role is Role.LISTED or self._has_mark("served", _NATIVE)
+        return not is_served or (is_watched and originals.may_have_been_read(entry.path))
 
     def _is_log(self, entry: Entry) -> bool:
         """Another host, or another run, may have added to it."""

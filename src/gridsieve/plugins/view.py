@@ -11,12 +11,14 @@ import os
 import sys
 import traceback
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import wraps
 from importlib import import_module
 from itertools import dropwhile, takewhile
 from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 from gridsieve.plugins import mirror, named, originals
 from gridsieve.plugins.copy import Copy
@@ -26,6 +28,7 @@ _plain_open = io.open
 _BEFORE_OPENER = 5  # the arguments of `open` between that and the mode
 _NEW_FILE_MODE = 0o666
 _SPAWNS = {"subprocess.Popen", "os.system", "os.posix_spawn"}
+_NATIVE = {*_SPAWNS, "sqlite3.connect", "ctypes.dlsym"}
 _OURS = __package__  # whose own look at an original is no read
 _HAS_SPAWNED = "<has started a process>"  # a mark among the locals of a call, which ends with it
 
@@ -40,6 +43,7 @@ class View(NamedTuple):
 
 current: View | None = None  # of this process and its later forks
 _edits: dict[str, originals.Stamp] = {}  # by path: the edited original at this process's last read
+_spawners = WeakValueDictionary[int, Any]()  # by id: the objects that have started a process
 os.register_at_fork(after_in_child=_edits.clear)
 
 
@@ -126,7 +130,9 @@ def _reader(copy: Copy, path: str) -> Callable[[str, int], int] | None:
 def _require_an_edit(copy: Copy, path: str) -> None:
     """The copy must not stand in for an answer that a solver has just written for its caller."""
     now = originals.stamp(path)
-    if _edits.setdefault(path, now) != now or any(_HAS_SPAWNED in one.f_locals for one in _calls()):
+    scopes = (call.f_locals for call in _calls())
+    has_spawned = any(_HAS_SPAWNED in one or id(one.get("self")) in _spawners for one in scopes)
+    if _edits.setdefault(path, now) != now or has_spawned:
         copy.fail(path, "it may be another process's answer")
 
 
@@ -138,6 +144,12 @@ def _calls() -> Iterator[FrameType]:
 
     frames = dropwhile(is_ours, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
     return takewhile(lambda frame: not is_ours(frame), frames)
+
+
+def _is_for_a_plug_in() -> bool:
+    """gridsieve calls native functions too, and a library does as it is imported."""
+    homes = [str(call.f_globals.get("__name__")) for call in _calls()]
+    return any(home != "ctypes" for home in homes) and "importlib._bootstrap" not in homes
 
 
 def _appender(view: View) -> Callable[[str, int], int]:
@@ -153,9 +165,12 @@ def _appender(view: View) -> Callable[[str, int], int]:
 
 
 def _hear(event: str, given: tuple[Any, ...]) -> None:
-    if event in _SPAWNS:
-        for call in _calls():
+    if current and event in _NATIVE and (event in _SPAWNS or _is_for_a_plug_in()):
+        current.copy.note_native_reader()
+        for call in _calls() if event in _SPAWNS else ():
             call.f_locals[_HAS_SPAWNED] = True
+            with suppress(TypeError):  # it is no method
+                _spawners[id(call.f_locals.get("self"))] = call.f_locals.get("self")
     elif current and event == "os.rename" and (path := _users_path(current, given[1])):
         current.copy.note_output(path)
     elif current and event == "open" and sys._getframe(1).f_globals.get("__package__") != _OURS:

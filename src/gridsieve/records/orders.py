@@ -37,6 +37,8 @@ def of(entry: Entry) -> Injected | Stop:
         order = _DECODER.decode(entry.payload)
         if isinstance(order, Injected) and order.event.do not in KINDS:
             raise DecodeError("its event is of no known kind")
+        if isinstance(order, Injected) and ":" in (order.event.attack or ""):
+            raise DecodeError("it names a plug-in, which only a scenario may")
         return order
     except DecodeError as error:
         raise SimulatorError(f"an order in the ledger cannot be read: {error}") from None

@@ -38,6 +38,11 @@ def remove_replaced(folder: Path, listed: Container[str]) -> None:
                 path.unlink(missing_ok=True)
 
 
+def remove_secret(folder: Path) -> None:
+    """Of a run on one machine, which cannot go on once it is sealed. It gives all signing keys."""
+    (folder / FOLDER / names.SECRET).unlink(missing_ok=True)
+
+
 def remove_logs(folder: Path) -> None:
     """Once the tables are checked and the verdict is saved.
 

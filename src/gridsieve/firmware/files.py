@@ -1,11 +1,14 @@
-"""A program runs in its real place, so all that it writes lands where it should."""
+"""A program runs in its real place, so all that it writes lands where it should.
+
+See journal/programs-run-in-place.md.
+"""
 
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from gridsieve.plugins import mirror, named, originals, view
-from gridsieve.plugins.copy import Copy
+from gridsieve.plugins.copy import Copy, Entry
 from gridsieve.plugins.named import Role
 from gridsieve.system import kernel
 
@@ -17,24 +20,38 @@ def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
         yield words
         return
     copy, command = view.current.copy, _command(view.current.copy, words)
-    in_place = [entry for entry in map(copy.entry, named.paths_in(command)) if entry]
-    for entry in filter(None, map(copy.entry, named.paths_in(words))):
+    for entry in named_by(words):
         copy.note_served(entry)
-    with writing(words, {one.path for one in copy.entries() if one.is_of_a_program} - {*words}):
+    modules = [one for one in copy.entries() if one.is_of_a_program and one.path not in words]
+    generated = {one.path: originals.stamp(one.path) for one in modules if copy.is_output(one)}
+    with writing(words, [one.path for one in modules]):
         yield command
         for path in (path for pid in pids for path in kernel.files_being_written(pid)):
             copy.note_output(path)
-    for entry in in_place:
+    for path in (path for path, stamp in generated.items() if originals.stamp(path) == stamp):
+        copy.fail(path, "the program does not write it at each start")
+    for entry in named_by(command):
         is_code, is_gone = entry.role is Role.CODE, not os.path.exists(entry.path)
         if (is_code or is_gone or originals.may_have_been_read(entry.path)) and copy.differs(entry):
             copy.fail(entry.path, "a program may have read it")
 
 
+def named_by(command: list[str]) -> list[Entry]:
+    if view.current is None:
+        return []
+    return [entry for entry in map(view.current.copy.entry, named.paths_in(command)) if entry]
+
+
+def require_unread(entries: list[Entry]) -> None:
+    """After each answer. A second edit would hide that the program has read the first."""
+    if view.current:
+        view.current.copy.require_unread(entries)
+
+
 @contextmanager
 def writing(words: list[str], modules: Iterable[str] = ()) -> Iterator[None]:
     """Programs begin or exit in this block. An argument or module that changes in it is output."""
-    given = map(view.current.copy.entry, named.paths_in(words)) if view.current else ()
-    own = *modules, *(entry.path for entry in given if entry and entry.role is Role.NAMED)
+    own = *modules, *(entry.path for entry in named_by(words) if entry.role is Role.NAMED)
     stamps = {path: originals.stamp(path) for path in own}
     yield
     for path, stamp in stamps.items():
