@@ -10,4 +10,4 @@
 
 It costs an interpreter's start for each such island and episode, and a message each way for each step.
 
-**Wrong guess.** I expected equal rows once the seeds were equal. But the engine reverses the nodes' order in odd rounds unless users' code is watched, and so the nodes got each other's draws. Only a test that compares with `run` showed it.
+**Wrong guess.** I expected equal rows once the seeds were equal. But the engine reverses the nodes' order in odd rounds unless users' code is watched, and so the nodes got each other's draws. Only a test that compares with `run` showed it. And a model that tested it started a run in a thread, whose end killed these processes. They now end with their pipes.

@@ -26,7 +26,7 @@ A plant that lets another process write a file, and then reads it, got the copy:
 ## What it costs
 
 - An edit of a program's argument that `files` does not list ends the run, if a restart or the program reads it. 0.5.0 served the copy.
-- A file that a program both reads and rewrites in the middle of a run must not be left from an earlier one.
+- An argument that a program rewrites in the middle of a run must not be left from an earlier one, if the program or anybody else then reads it.
 - An editor that reads a data file again after saving it looks like native code, and ends the run, if the file is listed or the code has a native reader. Edits of code are not affected.
 - A plug-in's native code can read an edit unseen, if a second edit follows and nothing reads that.
 - Under `noatime` every change counts as read. A file system that keeps no times of access and does not say so, as NFS may not, can hide a read.
@@ -39,4 +39,4 @@ A plant that lets another process write a file, and then reads it, got the copy:
 - I meant to remember the frame that had started a process. That would have kept a plug-in's instance alive, and its buffered log unwritten.
 - A model that tested the first version found four more holes within minutes. A second save hid that a program had read the first, so the check now follows each answer. A module that was saved during a start passed for a generated one, which must now change at every start. A solver that was started in an earlier call went unseen. And `cat` of an edited file ended a run of plain Python.
 
-No process copies files back any more, but the design is not smaller. plugins/ went from 2,418 lines to 2,384, and firmware/files.py has about 80 more.
+No process copies files back any more, but the design is not smaller. plugins/ went from 2,418 lines to 2,384, and firmware/files.py has 75 more.

@@ -5,6 +5,7 @@ import pickle
 import random
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import gymnasium.utils.env_checker
 import pytest
@@ -191,6 +192,16 @@ def test_a_file_that_ends_its_process_fails_the_run_and_spares_the_caller(tmp_pa
     scenario = gridsieve.build(SHORT, policy=f"{tmp_path}/dies.py:Noisy")
     with pytest.raises(SimulatorError, match="isle: its process exited with status 1"):
         played(lambda _: {}, scenario, agents={"isle/1": "detector", "isle/2": "liar"})
+
+
+def test_it_outlives_the_thread_that_started_it(tmp_path):
+    (tmp_path / "noisy.py").write_text(NOISY.format(0))
+    scenario = gridsieve.build(SHORT, policy=f"{tmp_path}/noisy.py:Noisy")
+    with ThreadPoolExecutor(1) as pool:
+        simulation = pool.submit(gridsieve.start, scenario).result()
+    while not simulation.is_over:
+        simulation.step()
+    assert simulation.finish().verdict.rounds_run == 45
 
 
 def test_discard_removes_its_own_folder_whatever_the_working_one_is_by_then(tmp_path, monkeypatch):

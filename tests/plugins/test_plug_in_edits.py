@@ -225,6 +225,22 @@ def test_an_edit_that_a_program_has_read_counts_though_it_is_undone(shell):
     assert "data has changed since" in shell(*RUN, *given, expect=3).stderr
 
 
+def test_the_modules_of_a_script_within_a_word_are_watched_too(shell):
+    program(shell, [])
+    (shell.folder / "fw/main.py").write_text(SCRIPT.format(python="").replace("fw/main.py ", ""))
+    given = shell_program(f"exec {sys.executable} fw/main.py log log")
+    said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
+    assert "gains.py has changed since" in said and "fw/gains.py" in held_by(shell)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an edit that was read")
+def test_anybody_may_read_an_argument_that_a_program_rewrites(shell):
+    write(shell)
+    steps = "5) echo done >$0; sleep .05;; 6) cat $0 >&2;;"
+    script = f"read _; echo ready; while read n _ x _; do case $n in {steps} esac; echo $n $x; done"
+    shell(*RUN, *shell_program(script, "data"), "--engine", "virtual")
+
+
 def test_a_module_that_is_saved_during_one_start_is_no_generated_one(shell):
     given = program(shell, ["./fw/main.py"])
     script = shell.folder / "fw/main.py"

@@ -30,6 +30,7 @@ def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
             copy.note_output(path)
     for path in (path for path, stamp in generated.items() if originals.stamp(path) == stamp):
         copy.fail(path, "the program does not write it at each start")
+    copy.require_unread([entry for entry in copy.entries() if entry.role is Role.LISTED])
     for entry in named_by(command):
         is_code, is_gone = entry.role is Role.CODE, not os.path.exists(entry.path)
         if (is_code or is_gone or originals.may_have_been_read(entry.path)) and copy.differs(entry):

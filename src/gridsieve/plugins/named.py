@@ -174,10 +174,10 @@ def _installed_in(folder: Path) -> set[Path]:
 
 def _working_modules(scenario: Scenario) -> Iterator[str]:
     """All that programs may import. Late or from the working folder, they get the originals."""
-    for file in filter(is_users, _program_files(scenario)):
-        yield from _modules_of(Path(file), os.getcwd())
-    for program in scenario.programs:
-        for option, name in pairwise(program.command):
+    for command in {tuple(program.command) for program in scenario.programs}:
+        for file in filter(is_users, filter(os.path.isfile, paths_in(command))):
+            yield from _modules_of(Path(file), os.getcwd())
+        for option, name in pairwise(" ".join(command).split()):
             if option == "-m":
                 yield from _reached(_with_parents([f"{name}.__main__"]), [os.getcwd()])
 

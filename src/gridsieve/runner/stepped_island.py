@@ -22,7 +22,7 @@ from gridsieve.plugins import draws
 from gridsieve.records.raw import Notes
 from gridsieve.scenario import classes
 from gridsieve.scenario.model import Scenario
-from gridsieve.system.children import Ended, Helper
+from gridsieve.system.children import Ended, Helper, outlive_thread
 
 Result = TypeVar("Result")
 Seen = dict[str, Observation]  # by agent
@@ -183,6 +183,7 @@ _own: list[SteppedIsland] = []  # the one of this process
 
 def _begin(job: Job, number: int, roles: Mapping[str, str], policy: str, liar: str) -> None:
     part = job.parts[number]
+    outlive_thread()  # another may take the steps. It ends once its pipe is closed.
     classes.adopt(liar, agents.AgentLiar)
     plugins.enter(job.copy, part.seed, job.out)
     draws.begin_island(part.seed, part.islands[0].name)

@@ -231,6 +231,11 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
+def outlive_thread() -> None:
+    """Undo `die_with`, by which the end of the thread that started this process kills it too."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, 0)
+
+
 def set_adopting(adopts: bool) -> None:
     """Whether this process becomes the parent of a descendant whose own parent exits."""
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, int(adopts))
