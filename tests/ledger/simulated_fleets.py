@@ -99,6 +99,8 @@ class Rolling(_Fleet):
 
 
 class Backup(_Fleet):
+    is_an_image = False  # of the whole disk
+
     def __init__(self, seed):
         super().__init__(seed)
         self.may_stall = self.may_lose_islands = True
@@ -108,7 +110,7 @@ class Backup(_Fleet):
         away, restored, wiped = self.random.sample(self.hosts, 3)
         self._sever([away], self.hosts, 2.0)
         backup = self.disks[restored].old_copy()
-        backup.copy = self.new_id()
+        backup.copy = backup.copy if self.is_an_image else self.new_id()
         await asyncio.sleep(1.9)
         for host, disk in (restored, backup), (wiped, Disk(self.new_id())):
             self.disks[host] = disk

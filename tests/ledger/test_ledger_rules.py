@@ -285,7 +285,13 @@ def test_hosts_that_leave_lose_nothing_and_nobody_waits_for_them():
     virtual_time.run(leave())
 
 
-@pytest.mark.parametrize(("sync_s", "write_s"), [(0.35, 0), (0, 0.4), (0, 1.0), (3.0, 0)])
+FALLS_BEHIND = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cut waits only 1 s")
+
+
+@pytest.mark.parametrize(
+    ("sync_s", "write_s"),
+    [(0.35, 0), (0, 0.4), (0, 1.0), (3.0, 0), pytest.param(0, 2.0, marks=FALLS_BEHIND)],
+)
 def test_cuts_share_segments_so_that_a_slow_disk_or_store_is_kept_up_with(sync_s, write_s):
     async def create(_, value):
         return await asyncio.sleep(write_s, value)

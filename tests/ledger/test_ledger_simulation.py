@@ -10,6 +10,7 @@ import pytest
 import virtual_time
 from audit import Violation
 from seeds import simulate
+from simulated_fleets import Backup
 
 from gridsieve.ledger import hosts, proof
 from gridsieve.ledger.hosts import HostsStore
@@ -42,6 +43,12 @@ def test_a_fleet_outlasts_a_blackout_or_its_replacement_and_is_not_misled_by_a_b
     for climate in "blackout", "rolling":
         assert all(island.ended for island in simulate(seed, climate).islands)
     assert simulate(seed, "backup").entries
+
+
+@pytest.mark.xfail(raises=Violation, strict=True, reason="nothing tells the image from the disk")
+def test_an_old_image_of_a_whole_disk_beside_a_lost_one_hides_nothing():
+    (world := Backup(0)).is_an_image = True
+    virtual_time.run(world.run())
 
 
 def test_an_heir_that_fences_as_a_watcher_publishes_its_disk_too():

@@ -210,15 +210,12 @@ class Member:
         await self._append_own(next_entry)
 
     async def decline(self, epochs: Mapping[int, int]) -> bool:
-        """These epochs, of which it has logged nothing. False if nobody could ever run them."""
+        """These epochs, of which it has logged nothing. False if it is to fail instead."""
 
         def next_entry() -> Decline | None:
             islands = self._current(epochs)
-            others = (one for one in self.ledger.live() if one.host != self.me.host)
-            may_wait = len(islands) < len(self._writer.runs)
-            if islands and (may_wait or not all(one.has_no_room for one in others)):
-                return Decline(self.id, islands)
-            return None
+            may_stay = len(islands) < len(self._writer.runs) or self.ledger.may_idle(self._writer)
+            return Decline(self.id, islands) if islands and may_stay else None
 
         self._has_relieved = True
         await self._append_own(next_entry)

@@ -186,6 +186,16 @@ class Ledger:
         """Who is to hold the logs that were written on this host."""
         return _on_distinct_hosts(KEEPERS, own, self._newest(host), self.voters[-1])
 
+    def may_idle(self, writer: Writer) -> bool:
+        """Whether it may decline all its islands, and stay for its vote and its copies.
+
+        Not if it has just come for them, as no host has gone since, or if no other has any room.
+        """
+        later = (one for one in self.entries[writer.joined :] if isinstance(one, Fence | Strand))
+        has_stood_by = any(self.writers[one.writer].host != writer.host for one in later)
+        others = (one for one in self.live() if one.host != writer.host)
+        return has_stood_by and not all(one.has_no_room for one in others)
+
     def is_over(self) -> bool:
         """Whether the verdict has nothing left to wait for."""
         return bool(self.entries) and not self.vacant and not any(w.owns for w in self.live())

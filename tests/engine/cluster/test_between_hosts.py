@@ -429,6 +429,7 @@ def test_a_host_that_leaves_does_not_say_that_the_others_have_what_they_have_not
     second.process.terminate()
     second.ends(3)
     assert "taken away" in second.text and "all is saved" not in second.text
+    assert "the run still needs its disk" in second.text
 
 
 @pytest.mark.parametrize("its_log", ["closed", "cut short"])

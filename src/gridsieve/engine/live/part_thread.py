@@ -67,7 +67,7 @@ class PartThread(Thread, ABC):
     def _has_room(self, part: Part, epochs: dict[int, int], first: int, copies: int) -> bool:
         """If not, the islands have gone back to the ledger.
 
-        The lack is raised instead at the run's start, or if no host could ever run them.
+        The lack is raised instead at the run's start, or if this host would be of no use.
         """
         try:
             part.check_limits(first, copies)
