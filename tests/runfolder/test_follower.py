@@ -11,6 +11,7 @@ from follow_rigs import Host, as_live, frames_of
 from hypothesis import given
 from hypothesis import strategies as st
 from log_rigs import RUN, life, pair, save
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gridsieve import judge, scenario
@@ -80,7 +81,8 @@ def test_a_live_runs_break_is_told_until_the_ledger_has_it(tmp_path):
         host.take(*encoded([one]))
         told = [found for found in host.findings if found.promise == "range"]
         if len(told) == 2 and not (island := host.book.ledger.islands[0]).breaks:
-            host.book.ledger.apply(entries.Break(island.owner, 0, "range", told[0].round, b""))
+            breach = "range", told[0].round, msgpack.encode(told[0])
+            host.book.ledger.apply(entries.Break(island.owner, 0, *breach))
     assert len(told) == 2 and told[0].round == told[1].round
 
 

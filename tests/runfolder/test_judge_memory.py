@@ -111,7 +111,7 @@ def test_a_slow_disk_and_a_lagging_clock_leave_few_bytes_behind_the_judge(tmp_pa
 def test_what_was_folded_still_counts_for_the_verdict_and_for_a_new_pass(tmp_path, late):
     segments, host = trouble(life(PLAN, 0, range(4000)), NODES), Host(tmp_path, PLAN)
     if late:
-        segments.insert(100, segments.pop(late))
+        segments[100].rows.append(segments[late].rows.pop(0))
     host.take_all(log.encode(RUN, one) for one in segments)
     again = host.judge.again
     found = host.conclude()
