@@ -4,6 +4,6 @@ A model that tested strangers' folders ran its own code through a tape's event a
 
 **Cause.** A tape could name any plug-in of the whole scenario, though only the replayed ones were asked about. `compare` never asked, and nothing asked about `files` or options.
 
-**Fix.** runner/trust.py is the one gate of `replay`, `fuzz`, `compare` and `export`. A tape may name only the attacks of its island's stated events. `compare` of a folder with code now needs the flag.
+**Fix.** runner/trust.py is the one gate of `replay`, `fuzz`, `compare` and `export`. A sweep may name a scenario only in the working folder or beside itself. A tape may name only the attacks of its island's stated events. `compare` of a folder with code now needs the flag.
 
 **Test.** tests/tools/test_trust.py, which gives such a folder to every command and call.

@@ -131,11 +131,20 @@ def test_an_edit_of_data_that_native_code_reads_leaves_no_verdict(shell, engine)
     assert "data has changed since" in shell(*RUN, *CRASH, *MINE, *given, expect=3).stderr
 
 
+READS_BY_ITSELF = (
+    "cat <data >>seen; read _; echo ready; while read round _ now _; do "
+    "[ $round = 5 ] && sed -i s,one,two, data; echo $round $now; done"
+)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names it")
-def test_also_if_nothing_names_that_data(shell):
+@pytest.mark.parametrize("is_program", [False, True], ids=["native code", "a program"])
+def test_also_if_nothing_names_that_data(shell, is_program):
     """Without a sandbox, the run cannot tell it from a file that nobody has read."""
     write(shell, value=NATIVE)
-    with shell.start(*RUN, *CRASH, *MINE, "--engine", "virtual") as run:
+    (shell.folder / "fw.sh").write_text(READS_BY_ITSELF)
+    given = ("--set", "program=[{nodes=['isle/1'],command=['sh','fw.sh']}]") if is_program else MINE
+    with shell.start(*RUN, *CRASH, *given, "--engine", "virtual") as run:
         said = run.communicate()[1]
     seen = (shell.folder / "seen").read_text()
     assert "one" in seen, said
@@ -145,11 +154,7 @@ def test_also_if_nothing_names_that_data(shell):
 
 def test_or_if_a_program_has_it_within_a_word(shell):
     write(shell)
-    script = (
-        "cat <data >>seen; read _; echo ready; while read round _ now _; do "
-        "[ $round = 5 ] && sed -i s,one,two, data; echo $round $now; done"
-    )
-    given = f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(script)}]}}]"
+    given = f"program=[{{nodes=['isle/1'],command=['sh','-c',{json.dumps(READS_BY_ITSELF)}]}}]"
     said = shell(*RUN, *CRASH, "--set", given, "--engine", "virtual", expect=3).stderr
     assert "data has changed since" in said and held_by(shell) == {"data"}
 
@@ -239,6 +244,14 @@ def test_anybody_may_read_an_argument_that_a_program_rewrites(shell):
     steps = "5) echo done >$0; sleep .05;; 6) cat $0 >&2;;"
     script = f"read _; echo ready; while read n _ x _; do case $n in {steps} esac; echo $n $x; done"
     shell(*RUN, *shell_program(script, "data"), "--engine", "virtual")
+
+
+def test_so_does_one_that_only_adds_to_it(shell):
+    write(shell)
+    steps = "5) echo 2 >>$0; sleep .05;; 6) cat $0 >&2;;"
+    script = f"read _; echo ready; while read n _ x _; do case $n in {steps} esac; echo $n $x; done"
+    given = *shell_program(script, "data"), "--engine", "virtual"
+    assert "data has changed since" in shell(*RUN, *given, expect=3).stderr
 
 
 def test_a_module_that_is_saved_during_one_start_is_no_generated_one(shell):

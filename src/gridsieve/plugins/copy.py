@@ -258,7 +258,9 @@ class Copy:
         return not is_served or (is_watched and originals.may_have_been_read(entry.path))
 
     def _is_log(self, entry: Entry) -> bool:
-        """Another host, or another run, may have added to it."""
+        """Another host, or another run, may have added to it. Any that is served is an input."""
+        if self._has_mark("served", entry.path):
+            return False
         with suppress(OSError), originals.opened(entry.path) as original:
             first = self._read("contents", _key(entry.path))
             return entry.role is Role.NAMED and original.read(len(first)) == first

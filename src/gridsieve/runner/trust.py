@@ -38,6 +38,13 @@ def require(
     raise InputError(f"{folder}: this would {what}. If you trust it, give {flag}")
 
 
+def require_near(folder: Path, source: str, trust_code: bool) -> None:
+    """Before a file that a folder names is read. One beside it or in the working folder may be."""
+    path = Path(source).expanduser().resolve()
+    if not (trust_code or any(map(path.is_relative_to, (Path.cwd(), folder.resolve().parent)))):
+        raise InputError(f"{folder}: this would read {path}. If you trust it, give --trust-code")
+
+
 def _reached_by_options(scenario: Scenario) -> Iterator[str]:
     """The paths that exist, or that code could make outside its own folders."""
     own = {os.getcwd(), *named.homes(scenario)}

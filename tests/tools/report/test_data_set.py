@@ -252,3 +252,10 @@ def test_a_sweeps_code_runs_only_if_allowed_and_is_the_sweeps_own_copy(shell):
     (shell.folder / "s" / "code.zip").unlink()  # as in a sweep of 0.4.1
     assert "other figures" in shell("export", "s", "--run-code", expect=2).stderr
     assert not (shell.folder / "s" / "export").exists()
+
+
+def test_a_sweep_that_names_a_far_scenario_is_exported_only_if_trusted(shell, tmp_path_factory):
+    (far := tmp_path_factory.mktemp("far") / "s.toml").write_text("[[island]]\ncontrollers = 4")
+    shell("sweep", far, "--seeds", 1, "--rounds", 210, "--no-figures", "--out", "s")
+    assert "s.toml. If you trust it" in shell("export", "s", expect=2).stderr
+    shell("export", "s", "--trust-code")

@@ -52,7 +52,7 @@ def export(
     def remake(number: int) -> None:
         row = rows[number]
         with tempfile.TemporaryDirectory(dir=out) as scratch:
-            scenario = _scenario(row.get("replay"), Place(str(folder / _TABLE), "replay"))
+            scenario = _scenario(row.get("replay"), folder, run_code)
             trust.require(folder, scenario, run_code, flag="--trust-code or --run-code")
             run = scratch_run(scenario, scratch)
             figures = RunFigures.of(run.verdict, scenario, measure(run))
@@ -101,8 +101,9 @@ def _runs(folder: Path) -> pa.Table:
     return runs
 
 
-def _scenario(replay: object, place: Place) -> Scenario:
+def _scenario(replay: object, folder: Path, trust_code: bool) -> Scenario:
     """What a run's `replay` command would run."""
+    place = Place(str(folder / _TABLE), "replay")
     if replay is None:
         raise InputError("only a sweep of a scenario's file, and of no class, can be exported")
     try:
@@ -112,5 +113,6 @@ def _scenario(replay: object, place: Place) -> Scenario:
     except (KeyError, ValueError):
         raise place.error(f"no sweep writes a command such as {shown(replay)}") from None
     named_file(Path(), os.path.expanduser(source))
+    trust.require_near(folder, source, trust_code)
     changes = settings.parse_one("--set", [value for option, value in options if option == "--set"])
     return api.load(source, overrides=changes | {"seed": seed})
