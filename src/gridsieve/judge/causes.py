@@ -82,11 +82,14 @@ def _forced(chunk: Chunk, flow: SectionFlow, out: Array, is_short: Array) -> tup
 
 
 def _torn(chunk: Chunk, flow: SectionFlow, out: Array) -> Array:
-    """The cells in whose round the section had to fail one way or the other."""
+    """The cells in whose round the section had to fail, and could only choose which way."""
     if (wanted := np.asarray(out.any(axis=1))).any():
         wanted &= flow.weak_lines | flow.overload  # else equal shares are safe
     if wanted.any():
         wanted[wanted] = dilemmas(chunk, flow.during(wanted))
+    for way in get_args(Way):  # what must fail one way explains nothing the other way
+        if wanted.any():
+            wanted[wanted] = ~best_case(chunk, flow.during(wanted), way).fails.any(axis=1)
     return np.asarray(out & wanted[:, None])
 
 
