@@ -8,6 +8,6 @@ A model that tested users' tables found it. Under `Switch status`, `is_open`, `N
 
 A second model then got `Switch` with `on` and `off`, `Breaker` with `NC` and `NO`, and `tripped` past my first list, and had `Reactive power (kvar)` refused for its "active". One unknown word no longer clears a column, and one with a unit is no state.
 
-**Open.** An edge of a GraphML file whose state has an unknown name is still kept.
+The edges of a GraphML file had the same hole, and get the same rule.
 
 **Tests.** `tests/scenario/test_nothing_dropped.py`.

@@ -5,6 +5,7 @@ from test_misread_tables import KW, Site
 from test_unread_columns import with_a_tie
 
 from gridsieve.errors import InputError
+from gridsieve.scenario.tables import graphml
 
 
 @pytest.fixture
@@ -184,3 +185,14 @@ def test_a_word_for_a_number_before_a_unit_is_refused(site, heading):
     with pytest.raises(InputError, match="no known unit"):
         site.build({"p.csv": f"time,{heading}\n0,1\n3600,2"}, {"columns": {"shop": heading}})
     assert site.build({}, KW | {"columns": {"shop": heading}}).series
+
+
+def test_an_edge_whose_state_has_an_unknown_name_is_refused(tmp_path):
+    (path := tmp_path / "links.graphml").write_text(
+        '<graphml><graph><edge source="a" target="b"><data key="online">false</data></edge>'
+        "</graph></graphml>"
+    )
+    with pytest.raises(InputError, match="its online may say that it is out of service"):
+        graphml.links(path, ["a", "b"], print)
+    path.write_text(path.read_text().replace("false", "true"))
+    assert graphml.links(path, ["a", "b"], print) == [("a", "b")]

@@ -52,6 +52,12 @@ def links(
             ends = edge.get("source", ""), edge.get("target", "")
             own = attributes(edge)
             states = []
+            for name in (name for name in own if plain(name) not in {*_STATES, "weight"}):
+                if unread := service.unread_key(name, [own[name]]):
+                    raise Place(str(path), f"edge {shown(ends)}").error(
+                        f"its {name} may say that it is out of service, and is not read; "
+                        f"call that attribute {unread}, or remove it"
+                    )
             for name in (name for name in own if plain(name) in _STATES):
                 key, word = _STATES[plain(name)], own[name]
                 if (on := service.is_on(key, word)) is None:
