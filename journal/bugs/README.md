@@ -96,9 +96,96 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
 - [What a missed stop still does (open)](what-a-missed-stop-still-does.md)
+- [An early `gather` outlived the run's own verdict](an-early-gather-outlived-the-run.md)
+- [Moved and read-only folders could not be used, and a typo ended a run](backups-as-operators-make-them.md)
+- [True words on a breaker excused agreement](true-words-on-a-breaker-excused-agreement.md)
 
 ## Mended
 
+- [A backup and a lost disk erased a break](a-backup-and-a-lost-disk-erased-a-break.md)
+- [A battery's energy under another heading made it endless](a-batterys-energy-under-another-heading.md)
+- [A blackout passed as safe](a-blackout-passed-as-safe.md)
+- [A break in the rounds that a kill took was held](a-break-in-skipped-rounds-was-held.md)
+- [A break that was shown ended as inconclusive](a-break-that-was-shown-ended-inconclusive.md)
+- [A break was dropped as its cell ended](a-break-was-dropped-as-its-cell-ended.md)
+- [A closed terminal ended a resumable run for good](a-closed-terminal-ended-a-resumable-run.md)
+- [A collapse that ramps forced was blamed on the controllers](a-collapse-that-ramps-forced-was-blamed-on-the-controllers.md)
+- [A cut between two hosts of a spread island lost rows](a-cut-between-two-spread-hosts-lost-rows.md)
+- [A detector's marks were dropped](a-detectors-marks-were-dropped.md)
+- [A feed on a hung disk held up the verdict](a-feed-on-a-hung-disk-held-up-the-verdict.md)
+- [A feed showed a crash that never ran](a-feed-showed-a-crash-that-never-ran.md)
+- [A folder had the means to forge its evidence](a-folder-had-the-means-to-forge-its-evidence.md)
+- [A forged checkpoint took any memory](a-forged-checkpoint-took-any-memory.md)
+- [A forged folder got past `--trust-code`](a-forged-folder-got-past-trust-code.md)
+- [A forged order gave a traceback](a-forged-order-gave-a-traceback.md)
+- [A grid that had to fail either way had no cause](a-grid-that-had-to-fail-either-way-had-no-cause.md)
+- [A guest gave an old run's verdict for one that was refused](a-guest-gave-an-old-runs-verdict.md)
+- [A hung disk was laid to a user's policy, and ended a resumable run](a-hung-disk-was-laid-to-a-users-policy.md)
+- [A late order ran only for what was left of it](a-late-order-ran-only-for-what-was-left.md)
+- [A file that was first read late was on no record](a-late-read-was-on-no-record.md)
+- [A late reinstatement left a break in another island's hijack](a-late-reinstatement-left-a-break-in-another-hijack.md)
+- [A later attack kept the cut-out from tripping](a-later-attack-kept-the-cut-out-from-tripping.md)
+- [A log was ahead of its ledger](a-log-was-ahead-of-its-ledger.md)
+- [A lost file was taken for the end of a log](a-lost-file-was-taken-for-the-end-of-a-log.md)
+- [A plant whose snapshots had ended went back in time](a-plant-whose-snapshots-ended-went-back-in-time.md)
+- [A program's files were spoiled as they were handed back](a-programs-files-were-spoiled-as-they-were-handed-back.md)
+- [A ramp excused the policy that threw its genset off](a-ramp-excused-the-policy-that-threw-its-genset-off.md)
+- [A genset's ramp limited its current, and in the run's time](a-ramp-limited-the-current-in-the-runs-time.md)
+- [A ramp with dynamics broke `range`](a-ramp-with-dynamics-broke-range.md)
+- [A reinstated converter came back on the malware's setpoint](a-reinstated-converter-had-the-malwares-setpoint.md)
+- [A rejoin went by names that were out of date](a-rejoin-went-by-names-that-were-out-of-date.md)
+- [A replay passed what it had not tested](a-replay-passed-what-it-had-not-tested.md)
+- [A replay waited for hung code](a-replay-waited-for-hung-code.md)
+- [A rerun on many hosts destroyed a finished folder that lacked its manifest](a-rerun-destroyed-a-folder-without-its-manifest.md)
+- [A resume or a takeover changed the plant](a-resume-changed-the-plant.md)
+- [A resume dropped part of an attack's state, in silence](a-resume-dropped-part-of-an-attacks-state.md)
+- [A resume in strict time kept controllers down while the grid ran on](a-resume-in-strict-time-kept-controllers-down.md)
+- [A resume reset the cut-out and the attacks](a-resume-reset-the-cut-out-and-the-attacks.md)
+- [A run read two versions of a file past its copy](a-run-read-two-versions-past-the-copy.md)
+- [A further table of buses lost a battery's or a relay's settings](a-second-table-lost-its-settings.md)
+- [A signal to the whole job left a rig as it was driven](a-signal-to-the-job-left-a-rig-as-it-was-driven.md)
+- [A slow backup had segments that were thinned later](a-slow-backup-had-segments-that-were-thinned-later.md)
+- [A slow disk stopped time for good](a-slow-disk-stopped-time-for-good.md)
+- [A slow `tar` of running hosts could not be resumed](a-slow-tar-of-running-hosts-could-not-be-resumed.md)
+- [A spare host without room made every host delete its records](a-spare-without-room-deleted-the-run.md)
+- [A spare without room took its vote away](a-spare-without-room-took-its-vote-away.md)
+- [A split rig's noise counted as stir](a-split-rigs-noise-counted-as-stir.md)
+- [A stepped run went its own way](a-stepped-run-went-its-own-way.md)
+- [A stop beside a lost helper ended the run in the past](a-stop-beside-a-lost-helper-ended-in-the-past.md)
+- [A kill just before `summary.json` lost a thinned run's verdict](a-thinned-run-lost-its-verdict.md)
+- [`"42:00"` was not a day after `"18:00"`](a-time-past-24-hours-was-no-day-later.md)
+- [A unit was read in part](a-unit-was-read-in-part.md)
+- [Agreement was due at once after a collapse](agreement-was-due-at-once-after-a-collapse.md)
+- [An attack's own `setpoint` was overwritten](an-attacks-own-setpoint-was-overwritten.md)
+- [An FMI 3 warning hid a wrong clock](an-fmi-3-warning-hid-a-wrong-clock.md)
+- [An island was judged before its log had come](an-island-was-judged-before-its-log-came.md)
+- [An open line was closed if its state had another heading](an-open-tie-under-another-heading.md)
+- [`both_ways` dropped the relay of one end](both-ways-dropped-a-relay.md)
+- [Check and run disagreed on switches](check-and-run-disagreed-on-switches.md)
+- [`code.zip` had a file that nothing named](code-zip-had-a-file-that-nothing-named.md)
+- [`compare` found no harm in a stepped run](compare-found-no-harm-in-a-stepped-run.md)
+- [Ctrl-C in a step lost rounds](ctrl-c-in-a-step-lost-rounds.md)
+- [`discard()` removed another run](discard-removed-another-run.md)
+- [Empty batteries at a light load had no cause](empty-batteries-at-a-light-load-had-no-cause.md)
+- [`gather` mixed two copies that both went on](gather-mixed-two-copies-that-both-went-on.md)
+- [`gather` took a store's errors for lost files](gather-took-an-outage-for-lost-files.md)
+- [Guests deleted their votes if host 0 was killed as the run began](guests-deleted-their-first-vote.md)
+- [Host 0 never printed a verdict that the ledger had](host-0-spun-after-the-verdict.md)
+- [Hosts that were replaced in turn lost most of the run](hosts-that-were-replaced-in-turn-lost-the-run.md)
+- [Long rounds showed a break late](long-rounds-showed-a-break-late.md)
+- [Nobody gave the verdict beside a host 0 that was stuck](nobody-gave-the-verdict-beside-a-stuck-host-0.md)
+- [One damaged copy of a segment ended its host](one-damaged-copy-ended-its-host.md)
+- [One host's full disk ended the run on all hosts](one-full-disk-failed-the-run-everywhere.md)
+- [One missing host after a power loss cost three islands](one-missing-host-after-a-power-loss-cost-three-islands.md)
+- [Two faults of one stuck contact broke `caught`](overlapping-stuck-contacts-broke-caught.md)
+- [PV with nothing to feed counted as a source](pv-with-nothing-to-feed-counted-as-a-source.md)
+- [Restore ended the wrong events](restore-ended-the-wrong-events.md)
+- [Host 0 threw a replacement out once the old machine answered ssh](ssh-ousted-a-replacement.md)
+- [`stop` named the rounds of one cell](stop-named-the-rounds-of-one-cell.md)
+- [The HELICS example held without its loads](the-helics-example-held-without-its-loads.md)
+- [The round before a resume was not judged](the-round-before-a-resume-was-not-judged.md)
+- [The same timeout on each host gave no verdict](the-same-timeout-on-each-host-gave-no-verdict.md)
+- [Told faults struck the wrong rounds](told-faults-struck-the-wrong-rounds.md)
 - [After a rejoin, a run ignored its budget of disk](a-rejoin-ended-the-thinning.md)
 - [Another host's log passed for a changed input](another-hosts-log-passed-for-a-changed-input.md)
 - [A write to MinIO failed after a refused one](a-write-to-minio-failed-after-a-refused-one.md)

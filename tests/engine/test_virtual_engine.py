@@ -217,7 +217,7 @@ def test_claims_are_the_values_on_the_wire(tmp_path):
             told = decode_packet(datagram[:-TAG_BYTES], grid).message
             values = (told.voltage, told.share, told.est_voltage, told.est_share)
             values += (told.setpoint_after,)
-            sent.append((round, sender, receiver, 0, *rounded(values)))
+            sent.append((round, sender, receiver, 0, *rounded(values), None))  # it has no contact
 
     out = run(five({**HIJACK, "every": 3}, rounds=105), tmp_path, tap=tap)
     claimed = ([v for k, v in row.items() if "honest" not in k] for row in rows(out, "claims"))
