@@ -102,6 +102,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [A resume reset the setpoint that an attack keeps as its own](a-resume-reset-an-attacks-own-setpoint.md)
 - [A backup and a lost disk erased a break](a-backup-and-a-lost-disk-erased-a-break.md)
 - [A battery's energy under another heading made it endless](a-batterys-energy-under-another-heading.md)
 - [A blackout passed as safe](a-blackout-passed-as-safe.md)

@@ -118,6 +118,11 @@ def test_an_open_tie_is_read_under_its_usual_headings(site, headings, closed, ce
         ("CB status", "closed", "tripped", "in_service"),
         ("Switch type", "Normally closed", "Normally open", "in_service"),
         ("online", "1", "0", "in_service"),
+        ("Status (A)", "closed", "open", "switch_status"),
+        ("Switch", "N/C", "N/O", "in_service"),
+        ("Switch", "C", "O", "in_service"),
+        ("Switch", "Closed", "Open (tie)", "in_service"),
+        ("Contactor", "on", "off", "in_service"),
         ("Remark", "new", "out of service", "in_service"),
     ],
 )

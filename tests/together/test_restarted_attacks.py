@@ -44,6 +44,14 @@ class Plain(Attack):
         self.later = {"rounds": {self.round}, 1: [2**70, None, b"x"]}
         self.truth, self.told = truth, (*getattr(self, "told", ()), truth)
 
+class Sinking(Attack):
+    def start(self):
+        self.setpoint = 1.0
+
+    def command(self):
+        self.setpoint -= 0.001
+        return self.setpoint
+
 class Fuse(Tally):
     def __call__(self):
         self.sums[0] += 1
@@ -129,6 +137,12 @@ def test_a_plug_in_remembers_its_plain_values(tmp_path):
     told = [[(one.round, one.share) for one in (*each.told, each.truth)] for each in (old, new)]
     assert told[0] == told[1] and len(told[0]) == 31
     assert new.random.gauss(0, 1) == old.random.gauss(0, 1)
+
+
+def test_and_a_setpoint_that_it_keeps_as_its_own(tmp_path):
+    (tmp_path / "mine.py").write_text(PLUG_INS)
+    old, new, notes = before_and_after_a_restart("mine.py:Sinking", tmp_path)
+    assert new.setpoint == old.setpoint == pytest.approx(0.97) and not notes
 
 
 def test_and_which_of_its_objects_each_attribute_is(tmp_path):

@@ -12,14 +12,15 @@ from gridsieve.system import fields
 
 _MOST_BYTES: Final = 1 << 16  # of a user's attack, as all of them are read in each round
 _FORGOTTEN: Final = "forgotten"  # the one field of a memory that cannot be saved
+_SETPOINT: Final = "setpoint"  # it is the controller's, unless the attack keeps it as its own
 
 
 @final
 class AttackMemory(fields.Codec):
     """Its attributes, among which messages count as plain values. Make it before its rounds."""
 
-    def __init__(self, attack: Attack, is_built_in: bool) -> None:
-        self._attack = attack
+    def __init__(self, attack: Attack, is_built_in: bool, keeps_setpoint: bool) -> None:
+        self._attack, self._keeps_setpoint = attack, keeps_setpoint
         self._spare = Frame()
         self._unsavable = ""  # why it will start afresh
         self._homes: fields.Homes | None = None
@@ -34,7 +35,10 @@ class AttackMemory(fields.Codec):
     def read(self) -> fields.Fields:
         if not self._unsavable:
             try:
-                return fields.read(self._attack, self._homes)
+                found = fields.read(self._attack, self._homes)
+                if self._keeps_setpoint:
+                    return found | {_SETPOINT: repr(float(self._attack.setpoint)).encode()}
+                return found
             except Exception as error:
                 self._unsavable = _words(error)
         return {_FORGOTTEN: self._unsavable.encode(errors="replace")}
@@ -46,7 +50,10 @@ class AttackMemory(fields.Codec):
         if self._homes is None:
             return self._unsavable
         try:
-            fields.write(self._attack, memory, self._homes)
+            others = dict(memory)
+            if _SETPOINT in others:
+                self._attack.setpoint = float(others.pop(_SETPOINT).decode())
+            fields.write(self._attack, others, self._homes)
         except Exception as error:
             return _words(error)
         return ""

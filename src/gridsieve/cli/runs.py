@@ -11,6 +11,7 @@ import msgspec
 
 from gridsieve import api
 from gridsieve.cli import feeds, hosts, junit, shell, terminal, verdict
+from gridsieve.cli.advice import can_go_on, with_advice
 from gridsieve.cli.progress import RunBar
 from gridsieve.cli.shell import INCONCLUSIVE, Answer
 from gridsieve.cli.timeout import deadline, timeout_option
@@ -172,7 +173,7 @@ def run(
     except (KeyboardInterrupt, SimulatorError, OSError) as error:
         is_ours = verdicts.conclusion is not None and (not is_guest or verdicts.stood_in)
         if not (out / names.MANIFEST).exists() or ((out / names.SUMMARY).exists() and not is_ours):
-            raise (error if _can_go_on(out) else _with_advice(error, out)) from None
+            raise (error if can_go_on(out) else with_advice(error, out)) from None
         stop = error
         terminal.complain(shell.diagnose(error)[0])
     if stop is None and machines is not None and is_guest and not verdicts.stood_in:
@@ -247,7 +248,7 @@ def gather(
             )
             outside.keep(told, folder)
         except (KeyboardInterrupt, OSError) as error:
-            raise _with_advice(error, folder) from None
+            raise with_advice(error, folder) from None
         if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run
             lock.close()
         answer = judged(folder, workers, report, verdicts.on(folder), early.shown)
@@ -338,7 +339,7 @@ def judged(
         answer = _answer(result, *closing)
         return answer._replace(words="\n".join(closing)) if result.verdict == shown else answer
     except (KeyboardInterrupt, OSError) as error:
-        raise _with_advice(error, folder) from None
+        raise with_advice(error, folder) from None
 
 
 def _save(result: api.Run) -> list[str]:
@@ -375,32 +376,6 @@ def _unsaved(
     gather = terminal.command_line("gather", out, options=hosts.for_gather(host_options))
     closing = f"Another command holds the folder. Once that has ended, finish it with: {gather}"
     return Answer(given, verdict.describe(given, out, closing), given.exit_code)
-
-
-def _can_go_on(folder: Path) -> bool:
-    """Then the command that has failed is also the one to give next."""
-    from gridsieve.records.mirror import read_ledger
-
-    ledger = read_ledger(folder)
-    is_shared = len({writer.index for writer in ledger.writers.values()}) > 1
-    is_open = ledger.verdict is None and not (folder / names.MANIFEST).exists()
-    return is_open and (is_shared or (folder / names.RESUME).exists())
-
-
-def _with_advice(error: BaseException, folder: Path) -> BaseException:
-    """The error, with the command that gives a verdict on what the folder holds."""
-    from gridsieve.gathering import absent
-
-    parts = [folder, *folder.glob("host-*/")]
-    if (folder / manifest.FILE_NAME).exists() and not absent.is_behind(folder, parts):
-        error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
-    elif manifest.can_be_gathered(folder):
-        gather = terminal.command_line("gather", folder)
-        error.add_note(f"To give the run up, and judge what was recorded: {gather}")
-        if isinstance(error, OSError):
-            elsewhere = terminal.command_line("gather", "NEW_DIR", folder)
-            error.add_note(f"Or, to write the tables on another disk: {elsewhere}")
-    return error
 
 
 def _report(result: api.Run, workers: int | None) -> list[str]:

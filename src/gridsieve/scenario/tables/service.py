@@ -24,10 +24,11 @@ _POSITIONS = ("closed", "open")
 _NORMS = ("normally_open", "normally_closed")
 _OF_A_STATE = re.compile(
     "status|state(?!of)|closed|connected|service|active|enabled|energi[sz]ed|online"
-    "|switch|breaker|^cb|position"
+    "|switch|breaker|^cb|position|contactor|isolator|disconnector"
 )
 _OF_ITS_OPPOSITE = re.compile("open|disconnected|outofservice|inactive|disabled|offline|tripped")
 _OPENS = re.compile(r"(normally)?open(ed)?|tripped|disconnected|outofservice|deenergi[sz]ed")
+_MAY_OPEN = re.compile(r"(n[./]o|o|open)\b")  # under a heading that names a state
 _VAGUE = ("status", "state", "brstatus")  # a 1 may mean "closed", or only "in service"
 
 Standing = Literal["closed", "open", "out of service"]
@@ -60,16 +61,18 @@ def is_on(key: str, cell: str) -> bool | None:
     return False if word in no or word in _OUT_OF_SERVICE else None
 
 
-def unread_key(heading: str, cells: Iterable[str]) -> str | None:
+def unread_key(heading: str, cells: Iterable[str], has_unit: bool = False) -> str | None:
     """The key under which a column would open something, if it looks like one of states."""
     words, name = {tidy(cell) for cell in cells} - {""}, plain(heading)
     key = "out_of_service" if _OF_ITS_OPPOSITE.search(name) else "in_service"
     if any(_OPENS.fullmatch(plain(word)) for word in words):
         return "switch_status" if words <= {*_POSITIONS} else "in_service"
     is_named = key == "out_of_service" or _OF_A_STATE.search(name)
+    if _OF_A_STATE.search(name) and any(_MAY_OPEN.match(word) for word in words):
+        return key
     flags = {word: is_on(key, word) for word in words}
-    is_count = any(is_number(word) and flag is None for word, flag in flags.items())
-    return key if is_named and False in flags.values() and not is_count else None
+    is_amount = any(is_number(word) and (has_unit or on is None) for word, on in flags.items())
+    return key if is_named and False in flags.values() and not is_amount else None
 
 
 def standing(cells: Iterable[State]) -> Standing | None:

@@ -312,8 +312,8 @@ class Sheet:
     def _refuse_states(self, columns: list[int]) -> None:
         for at in columns:
             heading = self.table.headings[at]
-            key = service.unread_key(heading, self.table.texts(at))
-            if key and not self.table.unit(at, "power", heading):
+            has_unit = self.table.unit(at, "power", heading) is not None
+            if key := service.unread_key(heading, self.table.texts(at), has_unit):
                 raise self.table.place.error(
                     f"the column {shown(heading)} may say what is open or out of service, and is "
                     f"not read; beside the file's name, give {key} = {shown(heading)}, or list it "
