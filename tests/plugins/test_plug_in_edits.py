@@ -230,6 +230,14 @@ def test_an_edit_that_a_program_has_read_counts_though_it_is_undone(shell):
     assert "data has changed since" in shell(*RUN, *given, expect=3).stderr
 
 
+def test_also_if_the_program_opens_a_listed_file_by_a_name_of_its_own(shell):
+    write(shell)
+    steps = "5) echo 2 >${0}ta; sleep .05;; 6) cat ${0}ta >&2;; 7) printf one >${0}ta;;"
+    script = f"read _; echo ready; while read n _ x _; do case $n in {steps} esac; echo $n $x; done"
+    given = *shell_program(script, "da"), "--set", 'files=["data"]', "--engine", "virtual"
+    assert "data has changed since" in shell(*RUN, *given, expect=3).stderr
+
+
 def test_the_modules_of_a_script_within_a_word_are_watched_too(shell):
     program(shell, [])
     (shell.folder / "fw/main.py").write_text(SCRIPT.format(python="").replace("fw/main.py ", ""))
@@ -261,6 +269,38 @@ def test_a_module_that_is_saved_during_one_start_is_no_generated_one(shell):
     script.write_text(script.read_text().replace("input();", edit))
     said = shell(*RUN, *CRASH, *given, "--engine", "virtual", expect=3).stderr
     assert "gains.py has changed since" in said
+
+
+POOL = "import multiprocessing as mp; pool = mp.get_context('spawn').Pool(1)"
+
+
+@pytest.mark.parametrize(
+    ("top", "read"),
+    [
+        ("import wrapper", "wrapper.read(wrapper.open(b'data', 0), bytes(9), 9)"),
+        ("", f"{POOL}; pool.apply(Path.read_text, [Path('data')]); pool.close(); pool.join()"),
+    ],
+    ids=["bound by a module", "a spawned pool"],
+)
+def test_other_native_readers_of_an_edit_end_the_run_too(shell, top, read):
+    (shell.folder / "wrapper.py").write_text(
+        "import ctypes\nlibc = ctypes.CDLL(None)\nopen, read = libc.open, libc.read"
+    )
+    write(shell, top, value="open('data').read()")
+    mine = shell.folder / "mine.py"
+    wait = "open('waiting', 'w').close()\n            while not os.path.exists('edited'): pass"
+    before, _, edit = mine.read_text().partition('os.system("sed')
+    after = edit.partition("\n")[2]
+    mine.write_text(f"{before}{wait}\n            {read}\n{after}")
+    with shell.start(*RUN, *MINE, "--engine", "virtual") as process:
+        while not (shell.folder / "waiting").exists():
+            assert process.poll() is None, process.communicate()
+            time.sleep(0.01)
+        (shell.folder / "data").write_text("two")
+        time.sleep(0.05)  # the clock that dates files is coarse
+        (shell.folder / "edited").touch()
+        said = process.communicate(timeout=120)[1]
+    assert process.returncode == 3 and "data has changed since" in said
 
 
 def test_libraries_that_have_kept_pythons_open_read_the_copy_too(shell):
@@ -464,6 +504,30 @@ def test_but_a_script_may_generate_its_module_at_each_start(shell, engine):
     )
     given = "--set", f'program=[{{nodes=["isle/1"],command=["{sys.executable}","fw.py"]}}]'
     shell(*RUN, *CRASH, *given, "--engine", engine)
+
+
+def run_two_programs(shell, making, second):
+    (shell.folder / "gains.py").write_text("X = 1")
+    (shell.folder / "plain.py").write_text(
+        "import sys\ninput(); print('ready', flush=True)\nfor line in sys.stdin:\n"
+        "    round, _, now, *_ = line.split(); print(round, now, flush=True)\n"
+    )
+    (shell.folder / "fw.py").write_text(f"{making}\nimport gains, plain\n")
+    entry = '{{nodes=["isle/{}"],command=["{}","{}"],timeout_s=60}}'
+    both = entry.format(0, sys.executable, "fw.py"), entry.format(1, sys.executable, second)
+    shell(*RUN, *CRASH, "--set", f"program=[{','.join(both)}]", "--engine", "virtual")
+
+
+def test_a_program_need_not_generate_another_programs_module(shell):
+    run_two_programs(shell, "open('gains.py', 'ab', 0).write(b'#')", "plain.py")
+    assert (shell.folder / "gains.py").read_text() == "X = 1#"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a save in mid-start")
+def test_a_script_may_generate_its_module_only_if_that_is_stale(shell):
+    making = "'#' in open('gains.py').read() or open('gains.py', 'ab', 0).write(b'#')"
+    run_two_programs(shell, making, "fw.py")
+    assert (shell.folder / "gains.py").read_text() == "X = 1#"
 
 
 def held_by(shell, folder="o"):

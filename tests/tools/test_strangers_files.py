@@ -139,6 +139,21 @@ def test_a_sweeps_export_stays_in_its_folder(shell):
         shutil.rmtree(theirs)
 
 
+def test_a_sweeps_export_reads_a_far_table_only_with_trust(shell, tmp_path_factory):
+    far = tmp_path_factory.mktemp("private") / "p.csv"
+    far.write_text("time,all\n0,1.0\n1,1.0\n")
+    (shell.folder / "s.toml").write_text(f'rounds = 40\n{ISLAND}[[profile]]\nfile = "{far}"\n')
+    shell("sweep", "s.toml", "--seeds", 1, "--no-figures", "--out", "s")
+    assert f"would read {far}" in refusal(shell, "export", "s")
+    shell("export", "s", "--out", "trusted", "--trust-code")
+
+
+def test_but_a_bundled_scenarios_tables_without(shell):
+    shell("sweep", "harbour", "--rounds", 40, "--seeds", 1, "--no-figures", "--out", "s")
+    shell("export", "s", "--out", "set")
+    assert (shell.folder / "set/runs.parquet").is_file()
+
+
 def test_a_sweep_whose_scenario_was_edited_is_not_exported(shell):
     text = "rounds = 100\n" + ISLAND + '[[event]]\nat = 0\ndo = "load"\nnodes = ["a/1"]\nscale = '
     (shell.folder / "s.toml").write_text(text + "1.001")

@@ -29,7 +29,8 @@ def starting(words: list[str], pids: list[int]) -> Iterator[list[str]]:
         for path in (path for pid in pids for path in kernel.files_being_written(pid)):
             copy.note_output(path)
     for path in (path for path, stamp in generated.items() if originals.stamp(path) == stamp):
-        copy.fail(path, "the program does not write it at each start")
+        if command != words or path in named.working_modules(words):  # else it is another's
+            copy.fail(path, "the program does not write it at each start")
     copy.require_unread([entry for entry in copy.entries() if entry.role is Role.LISTED])
     for entry in named_by(command):
         is_code, is_gone = entry.role is Role.CODE, not os.path.exists(entry.path)
@@ -43,10 +44,18 @@ def named_by(command: list[str]) -> list[Entry]:
     return [entry for entry in map(view.current.copy.entry, named.paths_in(command)) if entry]
 
 
+def data_of(command: list[str]) -> list[Entry]:
+    """Its arguments, and the listed files, which it may open by names of its own."""
+    entries = view.current.copy.entries() if view.current else []
+    listed = [one for one in entries if one.role is Role.LISTED]
+    return listed + [one for one in named_by(command) if one.role not in (Role.CODE, Role.LISTED)]
+
+
 def require_unread(entries: list[Entry]) -> None:
     """After each answer. A second edit would hide that the program has read the first."""
     if view.current:
-        view.current.copy.require_unread(entries)
+        saved = [one for one in entries if not one.stamp or originals.stamp(one.path) != one.stamp]
+        view.current.copy.require_unread(saved)
 
 
 @contextmanager

@@ -28,7 +28,6 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.firmware import debugger, files
 from gridsieve.firmware.grace import GRACE_S, LOOK_S, Grace
 from gridsieve.plugins import fixing
-from gridsieve.plugins.named import Role
 from gridsieve.scenario.model import Program, Scenario
 from gridsieve.scenario.place import shown
 from gridsieve.system import children, kernel
@@ -265,7 +264,7 @@ class ProgramProcess:
         pids: list[int] = []
         with files.starting(pipes.program.command, pids) as command:
             self._process = self._start(command)
-            self._data = [one for one in files.named_by(command) if one.role is not Role.CODE]
+            self._data = files.data_of(command)
             pids.append(self._process.pid)
             if pipes.is_debugged:
                 debugger.await_attached(self._process.pid, site.name)

@@ -78,7 +78,8 @@ def wanted(scenario: Scenario) -> Iterator[Wanted]:
     for file in files(scenario):
         yield Wanted(os.path.abspath(file), Role.CODE)
         yield from (Wanted(one, Role.CODE) for one in _modules_of(Path(file), os.getcwd()))
-    yield from (Wanted(one, Role.LISTED) for one in _working_modules(scenario))
+    for command in {tuple(program.command) for program in scenario.programs}:
+        yield from (Wanted(one, Role.LISTED) for one in working_modules(command))
     for listed in scenario.files:
         yield from (Wanted(file, Role.LISTED) for file in _files_in(listed))
     for path in paths_in(word for program in scenario.programs for word in program.command):
@@ -172,14 +173,13 @@ def _installed_in(folder: Path) -> set[Path]:
     return set()
 
 
-def _working_modules(scenario: Scenario) -> Iterator[str]:
-    """All that programs may import. Late or from the working folder, they get the originals."""
-    for command in {tuple(program.command) for program in scenario.programs}:
-        for file in filter(is_users, filter(os.path.isfile, paths_in(command))):
-            yield from _modules_of(Path(file), os.getcwd())
-        for option, name in pairwise(" ".join(command).split()):
-            if option == "-m":
-                yield from _reached(_with_parents([f"{name}.__main__"]), [os.getcwd()])
+def working_modules(command: Sequence[str]) -> Iterator[str]:
+    """All that a program may import. Late or from the working folder, it gets the originals."""
+    for file in filter(is_users, filter(os.path.isfile, paths_in(command))):
+        yield from _modules_of(Path(file), os.getcwd())
+    for option, name in pairwise(" ".join(command).split()):
+        if option == "-m":
+            yield from _reached(_with_parents([f"{name}.__main__"]), [os.getcwd()])
 
 
 def _modules_of(script: Path, *folders: str, late: bool = True) -> list[str]:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import wraps
 from importlib import import_module
-from itertools import dropwhile, takewhile
+from itertools import dropwhile, islice, takewhile
 from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
@@ -28,7 +28,8 @@ _plain_open = io.open
 _BEFORE_OPENER = 5  # the arguments of `open` between that and the mode
 _NEW_FILE_MODE = 0o666
 _SPAWNS = {"subprocess.Popen", "os.system", "os.posix_spawn"}
-_NATIVE = {*_SPAWNS, "sqlite3.connect", "ctypes.dlsym"}
+_NATIVE = {"sqlite3.connect", "ctypes.dlsym"}
+_POOLS = {"multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"}
 _OURS = __package__  # whose own look at an original is no read
 _HAS_SPAWNED = "<has started a process>"  # a mark among the locals of a call, which ends with it
 
@@ -149,7 +150,16 @@ def _calls() -> Iterator[FrameType]:
 def _is_for_a_plug_in() -> bool:
     """gridsieve calls native functions too, and a library does as it is imported."""
     homes = [str(call.f_globals.get("__name__")) for call in _calls()]
-    return any(home != "ctypes" for home in homes) and "importlib._bootstrap" not in homes
+    if "importlib._bootstrap" not in homes:
+        return any(home != "ctypes" for home in homes)
+    importing = islice(_calls(), homes.index("importlib._bootstrap"))
+    files = (call.f_globals.get("__file__") for call in importing)
+    return any(isinstance(file, str) and named.is_users(file) for file in files)
+
+
+def _is_for_a_pool() -> bool:
+    """multiprocessing starts an interpreter unheard, but then opens the pipe to it."""
+    return any(call.f_globals.get("__name__") in _POOLS for call in islice(_calls(), 1))
 
 
 def _appender(view: View) -> Callable[[str, int], int]:
@@ -165,9 +175,11 @@ def _appender(view: View) -> Callable[[str, int], int]:
 
 
 def _hear(event: str, given: tuple[Any, ...]) -> None:
-    if current and event in _NATIVE and (event in _SPAWNS or _is_for_a_plug_in()):
+    is_pipe = event == "open" and isinstance(given[0], int)
+    is_spawn = event in _SPAWNS or (is_pipe and _is_for_a_pool())
+    if current and (is_spawn or (event in _NATIVE and _is_for_a_plug_in())):
         current.copy.note_native_reader()
-        for call in _calls() if event in _SPAWNS else ():
+        for call in _calls() if is_spawn else ():
             call.f_locals[_HAS_SPAWNED] = True
             with suppress(TypeError):  # it is no method
                 _spawners[id(call.f_locals.get("self"))] = call.f_locals.get("self")

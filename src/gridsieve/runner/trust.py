@@ -11,6 +11,7 @@ from gridsieve.plugins import archive, fixing, named
 from gridsieve.plugins.copy import Entry
 from gridsieve.plugins.named import Role
 from gridsieve.runfolder.names import CODE
+from gridsieve.scenario.files import BUNDLED
 from gridsieve.scenario.model import Scenario
 
 
@@ -38,10 +39,11 @@ def require(
     raise InputError(f"{folder}: this would {what}. If you trust it, give {flag}")
 
 
-def require_near(folder: Path, source: str, trust_code: bool) -> None:
+def require_near(folder: Path, file: Path, trust_code: bool) -> None:
     """Before a file that a folder names is read. One beside it or in the working folder may be."""
-    path = Path(source).expanduser().resolve()
-    if not (trust_code or any(map(path.is_relative_to, (Path.cwd(), folder.resolve().parent)))):
+    path = Path(os.path.realpath(file)) if "\0" not in str(file) else file
+    near = Path.cwd(), folder.resolve().parent, BUNDLED.resolve()
+    if not (trust_code or any(map(path.is_relative_to, near))):
         raise InputError(f"{folder}: this would read {path}. If you trust it, give --trust-code")
 
 

@@ -16,7 +16,7 @@ from gridsieve.scenario.model import RECORDED, Bus, Event, Scenario
 from gridsieve.scenario.place import Place, parse_toml, read_text
 from gridsieve.scenario.resolve import check_resolved, injected, resolve
 
-_BUNDLED = Path(__file__).parent / "bundled"
+BUNDLED = Path(__file__).parent / "bundled"
 _SELDOM_GIVEN = {
     "sensors": ("resolution_v", "resolution_a"),
     "converters": ("integral_hz", "droop_filter_ms"),
@@ -35,7 +35,7 @@ class Options(TypedDict, total=False):
 
 def bundled() -> list[str]:
     """The names of the scenarios that come with the package."""
-    return sorted(path.stem for path in _BUNDLED.glob("*.toml"))
+    return sorted(path.stem for path in BUNDLED.glob("*.toml"))
 
 
 def starter() -> str:
@@ -50,7 +50,7 @@ def locate(source: str | Path) -> Path:
     if os.path.exists(path) and not is_folder:
         return Path(path)
     if str(source) in bundled():
-        return _BUNDLED / f"{source}.toml"
+        return BUNDLED / f"{source}.toml"
     for near in (f"{path}.toml", os.path.join(path, "scenario.toml")):
         if os.path.isfile(near):
             raise Place(str(source)).error(f"not a scenario file; did you mean {near}?")

@@ -4,7 +4,9 @@ import difflib
 import os
 import re
 import tomllib
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,6 +18,8 @@ from gridsieve.errors import InputError
 from gridsieve.scenario import limits
 
 T = TypeVar("T")
+
+_vet = ContextVar[Callable[[Path], None] | None]("vet", default=None)
 
 _TYPE_WORDS = {
     "float": "a number",
@@ -136,8 +140,20 @@ def absolute(path: Path) -> str:
     return str(Path(os.path.realpath(Path(*parts[: last + 1])), *parts[last + 1 :]))
 
 
+@contextmanager
+def vetting(vet: Callable[[Path], None]) -> Iterator[None]:
+    """In this block, `vet` may refuse each file that a scenario names, before it is read."""
+    token = _vet.set(vet)
+    try:
+        yield
+    finally:
+        _vet.reset(token)
+
+
 def named_file(base: Path, name: str) -> Path:
     """A file that a scenario names. Somebody else's may name a pipe or a device that never ends."""
+    if vet := _vet.get():
+        vet(base / name)
     if os.path.exists(path := base / name) and not (path.is_file() or path.is_dir()):
         raise Place(str(path)).error("a pipe or a device, not a file")
     return path

@@ -13,7 +13,7 @@ from gridsieve.runfolder import names
 from gridsieve.runfolder.tables import reader
 from gridsieve.runner import trust
 from gridsieve.scenario import Scenario, limits, parquet, settings
-from gridsieve.scenario.place import Place, named_file, read_text, shown
+from gridsieve.scenario.place import Place, named_file, read_text, shown, vetting
 from gridsieve.system import folders, workers
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export.files import DATA_SET, files_of, write_table
@@ -112,7 +112,7 @@ def _scenario(replay: object, folder: Path, trust_code: bool) -> Scenario:
         seed = int(dict(options)["--seed"])
     except (KeyError, ValueError):
         raise place.error(f"no sweep writes a command such as {shown(replay)}") from None
-    named_file(Path(), os.path.expanduser(source))
-    trust.require_near(folder, source, trust_code)
     changes = settings.parse_one("--set", [value for option, value in options if option == "--set"])
-    return api.load(source, overrides=changes | {"seed": seed})
+    with vetting(lambda file: trust.require_near(folder, file, trust_code)):
+        named_file(Path(), os.path.expanduser(source))
+        return api.load(source, overrides=changes | {"seed": seed})
