@@ -99,6 +99,12 @@ def test_a_plug_in_that_used_openmp_while_loading_can_use_it_in_a_worker(shell):
     shell(*RUN, "--policy", plug_in(shell, "assert threads() == 2", loading))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it inherits an ignored SIGTERM")
+def test_a_plug_in_can_terminate_a_process_that_it_has_started(shell):
+    ending = "child = Popen(['sleep', '2']); child.terminate(); assert child.wait() < 0"
+    shell(*RUN, "--policy", plug_in(shell, ending, "from subprocess import Popen"))
+
+
 def status_of_a_run(out):
     scenario = {"rounds": 50, "island": [{"name": "g", "count": 2, "controllers": 4}]}
     run = gridsieve.run(scenario, out, engine="virtual", workers=2, report=False)
