@@ -8,7 +8,7 @@ commit that it names. [The manual](../README.md#manual) describes the product as
 
 | subject | entries |
 |---|---|
-| the goal | [What the mends since 0.4.0 cost](what-the-mends-cost.md); [The check of 0.4.1](the-check-of-0.4.1.md); [Failing hosts, checked from outside](host-faults-from-outside.md); [The check of splits and replay](the-check-of-splits-and-replay.md); [The main job and its target](main-job.md); [10,000 controllers on 20 hosts](ten-thousand.md); [The live engine's earlier figures](earlier-live-figures.md); [Ten minutes of 10,000 controllers](ten-minutes-of-ten-thousand.md); [Takeovers on real machines](takeovers-on-real-machines.md); [The second check of failing hosts](the-second-check-of-failing-hosts.md); [The figures of 0.5.0](figures-of-0.5.0.md); [The check of 0.5.0](the-check-of-0.5.0.md); [The speed of 0.5.0, run by run](speed-of-0.5.0.md) |
+| the goal | [What the mends since 0.4.0 cost](what-the-mends-cost.md); [The check of 0.4.1](the-check-of-0.4.1.md); [Failing hosts, checked from outside](host-faults-from-outside.md); [The check of splits and replay](the-check-of-splits-and-replay.md); [The main job and its target](main-job.md); [10,000 controllers on 20 hosts](ten-thousand.md); [The live engine's earlier figures](earlier-live-figures.md); [Ten minutes of 10,000 controllers](ten-minutes-of-ten-thousand.md); [Takeovers on real machines](takeovers-on-real-machines.md); [The second check of failing hosts](the-second-check-of-failing-hosts.md); [The figures of 0.5.0](figures-of-0.5.0.md); [The check of 0.5.0](the-check-of-0.5.0.md); [The speed of 0.5.0, run by run](speed-of-0.5.0.md); [The first mends after 0.5.0: checks and costs](the-checks-after-0.5.0.md) |
 | the controller | [One small law in place of the census](small-law.md); [The law, clause by clause](law-in-detail.md); [Every proof from one datagram](one-datagram-proofs.md); [Naming a liar that leaves no proof](naming.md); [Isolation records, and a new key at each reinstatement](isolation-records.md); [Sensors that read in steps](sensor-steps.md); [Meters](meters.md); [The first review of the new controller](controller-review.md); [The second review of the new controller](controller-second-review.md); [The third review of the new controller](controller-third-review.md); [What the law still got wrong](law-repairs.md); [The campaigns on the new law](law-campaigns.md); [What `range` can be held to, and how fast a converter may move](range-and-strides.md); [Letting `range` win over `agreement`, and why that was undone](range-wins.md); [A healthy node that called itself faulty](self-doubt.md); [The last kinds: a floor, a forgery and a frozen converter](last-kinds.md); [What authentication costs](authentication-cost.md); [Tuning the baselines](baseline-tuning.md); [The law on any data sheet](law-on-any-data-sheet.md); [Taking the lag out of the loops](lag-out-of-the-loops.md); [`range` by the links alone](range-by-the-links.md); [One estimate or two](two-estimates.md); [Screening a converter that has not settled](transients.md); [What a mended sensor read](mended-readings.md); [When every island is attacked at once](the-storm.md); [A cheaper round, and why the protocol stays](calm-round.md); [When a far end bears a meter out](a-meters-witnesses.md); [The controller's layout, and what a liar costs](rows-and-liars.md); [Changing the law through a message's inputs](pacing-by-inputs.md); [The voltages that all may report](common-voltages.md); [What the protocol costs](what-the-protocol-costs.md); [Which changes of the law to keep](law-trials.md); [The ramp limit](the-ramp-limit.md); [Sections: a vote on each breaker's contact](sections.md); [Agreement on wide islands](wide-islands.md); [Six clauses of the law that stay](six-clauses.md); [Links at rest](links-at-rest.md); [Steadier asked shares, and why they are not in](steadier-asked-shares.md); [Evidence on the beat, and a late node's datagrams](evidence-on-the-beat.md) |
 | attacks | [A lie that is consistent moves its converter](consistent-lies.md); [`stealth` rehearses the run](rehearsing-stealth.md); [A data set that does not give its label away](a-data-set-without-its-label.md); [Searching for attacks, and attacks that outlive a protocol](attack-search.md); [Fuzzing inside the assumptions](fuzzing.md); [False data on any channel](false-data-on-any-channel.md) |
 | scenarios and the plant | [Solving the plant: compiled sparse Newton, not NumPy](plant-solver.md); [Drawing nodes inside the assumptions](drawing-nodes.md); [Profiles as data, not as events](profiles-as-data.md); [Users' tables: read rightly, or refused](reading-tables.md); [Graph checks: a pruned search and short flows](graph-checks.md); [A plant with dynamics, and one interface for all plants](plant-dynamics.md); [The user's own plant](custom-plants.md); [One reader of units, and one of times](one-reader-of-units-and-times.md); [A data sheet for each node](mixed-makes.md); [Batteries, PV and relays](batteries.md); [A process for each FMU](a-process-for-each-fmu.md); [FMI 3 units as plants](fmi-3.md); [A relay in two times](relays-in-two-times.md); [Protection, and whom a trip is laid to](protection.md); [Sources that hold back](reserves.md); [Users' tables in detail](tables-in-detail.md); [The plant's equipment in detail](equipment-in-detail.md); [A ramp limits power, in the profiles' time](a-ramp-of-power.md) |

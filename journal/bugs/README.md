@@ -99,9 +99,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An early `gather` outlived the run's own verdict](an-early-gather-outlived-the-run.md)
 - [Moved and read-only folders could not be used, and a typo ended a run](backups-as-operators-make-them.md)
 - [True words on a breaker excused agreement](true-words-on-a-breaker-excused-agreement.md)
+- [A change of the files' mode passes for a backup](a-chmod-passes-for-a-backup.md)
+- [A plug-in's processes ignore SIGTERM](a-plug-ins-processes-ignore-sigterm.md)
+- [A program had to generate another program's module](a-program-had-to-generate-anothers-module.md)
 
 ## Mended
 
+- [`export` of a stranger's sweep read tables anywhere](a-sweeps-export-read-far-tables.md)
+- [A program read an edit of a listed file, which was then undone](an-undone-edit-of-a-listed-file-went-unseen.md)
+- [Two native readers read an edit in silence](two-native-readers-went-unheard.md)
 - [A resume reset the setpoint that an attack keeps as its own](a-resume-reset-an-attacks-own-setpoint.md)
 - [A backup and a lost disk erased a break](a-backup-and-a-lost-disk-erased-a-break.md)
 - [A battery's energy under another heading made it endless](a-batterys-energy-under-another-heading.md)

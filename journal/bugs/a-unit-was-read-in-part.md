@@ -8,4 +8,6 @@ A model that tested users' tables found that `Ramp (kW/10min)` and `Ramp (kW min
 
 **What was tried.** Refusing such a heading even where the scenario names its key. That leaves no way to say that it is right as it is, so it keeps its note.
 
-**Tests.** The last three of `tests/scenario/test_nothing_dropped.py`.
+A later tester, also a model, noted that `Max ramp (kW/s)` was ignored, which leaves a genset without a ramp. An unread ramp is refused now.
+
+**Tests.** `tests/scenario/test_nothing_dropped.py`.

@@ -137,6 +137,7 @@ def test_any_other_state_is_refused_if_it_would_open_a_line(site, heading, close
     [
         ("buried", "1", "0"),
         ("Estate", "north", "south"),
+        ("Switchboard", "1", "0"),
         ("Breaker size", "63", "0"),
         ("Reactive power (kvar)", "0", "0"),
     ],
@@ -201,3 +202,14 @@ def test_an_edge_whose_state_has_an_unknown_name_is_refused(tmp_path):
         graphml.links(path, ["a", "b"], print)
     path.write_text(path.read_text().replace("false", "true"))
     assert graphml.links(path, ["a", "b"], print) == [("a", "b")]
+
+
+@pytest.mark.parametrize("heading", ["Charge points", "Standing charge", "SOCKETS"])
+def test_other_charges_stay_ignored(site, heading):
+    assert battery(site, heading, 2).initial_soc is None
+
+
+@pytest.mark.parametrize("heading", ["Ramp (kW per minute)", "Ramp (kW/h)", "Max ramp (kW/s)"])
+def test_a_ramp_that_is_not_read_is_refused(site, heading):
+    with pytest.raises(InputError, match="give ramp_kw_per_s = "):
+        battery(site, heading, 60)

@@ -5,6 +5,7 @@ import errno
 import json
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -257,3 +258,12 @@ def test_a_disks_votes_are_read_without_writing_beside_them(tmp_path):
     reader = SqliteDisk(tmp_path / "registers.db", read_only=True)
     assert reader.id == disk.id and files(tmp_path) == before
     reader.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its times look like a backup's")
+def test_a_disk_whose_files_got_another_mode_is_no_copy(tmp_path):
+    (before := SqliteDisk(path := tmp_path / "registers.db")).close()
+    time.sleep(1.2)
+    path.chmod(0o600)
+    (after := SqliteDisk(path)).close(for_good=True)
+    assert after.copy == before.copy

@@ -51,7 +51,10 @@ _NAMES = {
     ),
     "ramp_kw_per_s": ("ramp rate",),
 }
-_CHARGE = re.compile(r"(?i)(?<![a-z])(soc|charge)(?![a-z])(?!.*eff)|stateofcharge|(?-i:So?C$|SOC)")
+_CHARGE = re.compile(
+    r"(?i)(?<![a-z])soc(?![a-z])|(?-i:[a-z]S[oO]C)|(initial|start|battery|state.?of).?charge"
+    r"|^charge\W*(level|%|$)"
+)
 _SIZE = re.compile("[km]wh|(battery|storage|energy)(capacity|size)|^(maxhours|enom|durationh)")
 UNITS = {key: unit for key, (unit, _) in (OF_BUSES | OF_LINES).items()}
 SIZES = (

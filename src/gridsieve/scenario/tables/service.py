@@ -24,7 +24,7 @@ _POSITIONS = ("closed", "open")
 _NORMS = ("normally_open", "normally_closed")
 _OF_A_STATE = re.compile(
     "status|state(?!of)|closed|connected|service|active|enabled|energi[sz]ed|online"
-    "|switch|breaker|^cb|position|contactor|isolator|disconnector"
+    "|switch(?!board|gear)|breaker|^cb|position|contactor|isolator|disconnector"
 )
 _OF_ITS_OPPOSITE = re.compile("open|disconnected|outofservice|inactive|disabled|offline|tripped")
 _OPENS = re.compile(r"(normally)?open(ed)?|tripped|disconnected|outofservice|deenergi[sz]ed")

@@ -276,6 +276,7 @@ class Sheet:
         if self._kind == "buses":
             self._refuse_powers(rest)
             self._refuse_energies(rest)
+            self._refuse_ramps(rest)
         self._refuse_states(rest)
         table.ignore(rest)
 
@@ -307,6 +308,17 @@ class Sheet:
                     f"the column {shown(heading)} may say what a battery holds, and is not read; "
                     f"beside the file's name, give {key} = the heading of a column that has it, "
                     "or list this one under ignore"
+                )
+
+    def _refuse_ramps(self, columns: list[int]) -> None:
+        table = self.table
+        for at in columns if "ramp_kw_per_s" not in self.columns else ():
+            unit = table.unit(at, "power/time", heading := table.headings[at])
+            is_rate = unit and unit.quantity == "power/time" and "ramp" in plain(heading)
+            if is_rate and re.search("[1-9]", "".join(table.texts(at))):
+                raise table.place.error(
+                    f"the column {shown(heading)} may be a ramp, and is not read; beside the "
+                    f"file's name, give ramp_kw_per_s = {shown(heading)}, or list it under ignore"
                 )
 
     def _refuse_states(self, columns: list[int]) -> None:
